@@ -1,7 +1,8 @@
 """S18: an encoder that moves just after a lift publishes nothing of the denied period.
 
 Both ingest gateways deny the broadcast for 5 s. `delay` seconds after the lift the encoder's gateway drains. A viewer then
-fetches the denied groups. `control` has no drain.
+fetches the denied groups. `control` has no drain. `deniers` has `i` for those gateways, `r` for the relay and `e` for the
+viewers' gateway. `version` is the encoder's.
 """
 import signal
 import time
@@ -23,9 +24,9 @@ def run_case():
     relay = Relay("relay", flags=["--deny-list", "deny.toml"]).wait_until_ready()
     flags = ["--drain-timeout", "2s", "--deny-list", "deny.toml"]
     first, second, egress = (Gateway(name, [relay], flags) for name in ("first", "second", "egress"))
-    deniers = [first, second] + [relay, egress] * has_argument("all")
+    deniers = [server for name in get_option("deniers", "i") for server in {"i": [first, second], "r": [relay], "e": [egress]}[name]]
     load_balancer = Proxy(first)
-    camera = Camera(MoqClient(load_balancer, "publisher"))
+    camera = Camera(MoqClient(load_balancer, "publisher", get_option("version", "-")))
     viewer = MoqClient(egress)
     tracks = {viewer.request_track(name, max_age_ms=10000): name for name in ("catalog.json", "video", "audio")}
 

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use trackmesh::{Path, Prefix, SubscriberHandle, WatcherHandle};
 
+use super::lifted_denials::LiftedDenials;
 use super::listing::ListingRequest;
 use super::switches::SwitchCounters;
 use crate::ingest::MAX_TRACKS;
@@ -45,6 +46,7 @@ pub(crate) struct EgressHandle {
     pub origin: origin::Consumer,
     pub switches: Arc<SwitchCounters>,
     pub start_sender: mpsc::UnboundedSender<StartRequest>,
+    pub lifted_denials: LiftedDenials,
     pub(super) subscriber: watch::Receiver<SubscriberHandle>,
     pub(super) watcher: WatcherHandle,
     pub(super) encoder_sender: mpsc::UnboundedSender<EncoderRequest>,

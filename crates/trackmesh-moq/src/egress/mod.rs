@@ -48,7 +48,7 @@ use self::fetch::{FetcherRequest, MeshFetch};
 pub(crate) use self::handle::{EgressHandle, NEWEST_GROUP, StartRequest};
 use self::handle::{EncoderRequest, TaskActivity};
 use self::interest::Interest;
-use self::lifted_denials::LiftedDenials;
+pub(crate) use self::lifted_denials::LiftedDenials;
 pub(crate) use self::listing::{BroadcastListing, ListingRequest, serve_listings};
 use self::reconnection::Reconnection;
 use self::sweep::SweepQueue;
@@ -126,6 +126,7 @@ impl Egress {
             origin: directory.origin.consume(),
             switches: directory.switches.clone(),
             start_sender,
+            lifted_denials: LiftedDenials::default(),
             subscriber: reconnection.watch_subscriber(),
             watcher: watcher.handle(),
             encoder_sender,
@@ -140,7 +141,7 @@ impl Egress {
             policy,
             unlisted_prefix_count,
             directory,
-            lifted_denials: LiftedDenials::default(),
+            lifted_denials: handle.lifted_denials.clone(),
             request_receiver,
             start_receiver,
             fetch_sender,
@@ -287,6 +288,7 @@ impl Egress {
 
     /// The MoQ library serves new viewers from its cache until a request is rejected. For a finished track it makes none.
     fn deny_track(&mut self, path: &Path) {
+        self.record_served_groups(path);
         if self.get_track(path).has_finished_track() {
             self.directory.renew_announcement(path);
         }

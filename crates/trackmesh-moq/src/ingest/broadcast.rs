@@ -20,6 +20,7 @@ use super::recreation::wait_for_recreation;
 use super::source_ids::is_anonymous;
 use super::track::{CopyOutcome, copy_track};
 use crate::context::Phase;
+use crate::egress::LiftedDenials;
 use crate::names::{TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix};
 use crate::refusal::Refusal;
 
@@ -54,6 +55,7 @@ pub(super) struct BroadcastCopy {
     pub foreign_track_names: Vec<String>,
     /// The tracks that this gateway has denied since the copy began.
     pub denied_names: Mutex<HashSet<String>>,
+    pub lifted_denials: LiftedDenials,
     pub named_tracks: watch::Sender<NamedTracks>,
     /// Once the session has closed, until when the encoder's next one can continue its tracks.
     pub reconnection_deadline: watch::Receiver<Option<Instant>>,

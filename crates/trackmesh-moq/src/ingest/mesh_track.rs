@@ -42,6 +42,10 @@ impl MeshTrack {
         Self { publisher, source, path, epoch: EpochState::default() }
     }
 
+    pub(super) fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     pub(super) fn get_last_sequence(&self) -> Option<u64> {
         self.epoch.last_sequence
     }

@@ -176,6 +176,7 @@ impl Ingest {
             extra_track_names: self.context.config.extra_track_names.clone(),
             foreign_track_names: Vec::new(),
             denied_names: Default::default(),
+            lifted_denials: self.context.egress.lifted_denials.clone(),
             named_tracks: watch::Sender::default(),
             reconnection_deadline: self.reconnection_deadline.subscribe(),
         };

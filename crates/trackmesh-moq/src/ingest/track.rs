@@ -14,7 +14,9 @@ use super::broadcast::BroadcastCopy;
 use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
 use super::group_queue::GroupQueue;
 use super::mesh_track::MeshTrack;
-use super::track_start::{OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, TrackStart, find_track_start};
+use super::track_start::{
+    OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, TrackStart, find_track_start, get_max_start_age,
+};
 use crate::lite::Draft;
 use crate::message::{MAX_PAYLOAD_BYTES, Message};
 use crate::origin::MAX_RECOVERY_AGE;
@@ -59,9 +61,13 @@ pub(super) async fn copy_track(
     // Both would copy earlier groups.
     let [is_migration, was_absent] =
         [is_migration, was_absent].map(|flag| flag && !broadcast.was_denied(input.name()));
-    let find_start = |sequence| find_track_start(&input, sequence, version, is_migration, was_absent);
     let creation_delay = if is_migration { OVERLAP_FETCH_TIMEOUT } else { MAX_CREATION_DELAY };
     let is_continuous = broadcast.is_continuous(input.name()).await;
+    let path = output.get_path().clone();
+    let find_start = |sequence| {
+        let max_age = get_max_start_age(broadcast.lifted_denials.get_lift_age(&path), is_continuous);
+        find_track_start(&input, sequence, version, is_migration, was_absent, max_age)
+    };
     let wait_for_removal = || async {
         broadcast.wait_for_catalogs(|tracks| is_continuous && !tracks.is_continuous(input.name())).await;
         sleep(KEEPALIVE_INTERVAL).await;

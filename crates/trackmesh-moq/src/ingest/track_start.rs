@@ -6,7 +6,8 @@ use std::time::Duration;
 use moq_net::{Version, group, track};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::RECONNECTION_TIMEOUT;
+use super::{CACHE_DURATION, RECONNECTION_TIMEOUT};
+use crate::lite::Draft;
 
 /// A track that is older than this at its subscription was live before this session.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(2);
@@ -28,6 +29,8 @@ const MIN_FRAME_INTERVAL: Duration = Duration::from_micros(2500);
 /// Without timestamps, [`OVERLAP_DURATION`] is this many frames of video, or this many bytes of audio.
 const UNTIMED_OVERLAP_FRAMES: u32 = 150;
 const UNTIMED_OVERLAP_BYTES: usize = 64 << 10;
+/// The longest that a frame without a timestamp is taken to last, where an earlier one may be from a denied period.
+const MAX_UNTIMED_FRAME_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the fetches of that media. The old session supplies viewers meanwhile.
 pub(super) const OVERLAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -38,19 +41,28 @@ pub(super) struct TrackStart {
     pub fetched_groups: Vec<group::Consumer>,
 }
 
+/// Returns how much media before the newest group is sure to follow a lift `lift_age` ago, or `None` if the encoder has
+/// no earlier media. Only the timestamps of a track that `is_continuous` show the age of a group.
+pub(super) fn get_max_start_age(lift_age: Option<Duration>, is_continuous: bool) -> Option<Duration> {
+    lift_age.filter(|age| *age < CACHE_DURATION).map(|age| if is_continuous { age } else { Duration::ZERO })
+}
+
 /// `first_sequence` is that of the first group that the subscription has delivered. On IETF versions it is the newest.
+/// `max_age` is from [`get_max_start_age`].
 pub(super) async fn find_track_start(
     input: &track::Consumer,
     first_sequence: u64,
     version: Version,
     is_migration: bool,
     was_absent: bool,
+    max_age: Option<Duration>,
 ) -> TrackStart {
     let backlog_factor = if was_absent { NEW_TRACK_BACKLOG_FACTOR } else { 1 };
+    let max_backlog = max_age.unwrap_or(Duration::MAX).min(MAX_BACKLOG_DURATION * backlog_factor);
     let mut fetched_groups = Vec::new();
     let newest_sequence = match version.is_lite() {
         // An earlier start only adds overlap, but a probe that exceeds its timeout can lose a live group.
-        true if is_migration => {
+        true if is_migration && max_age.is_none() => {
             sleep(REORDER_DURATION).await;
             input.latest().unwrap_or(first_sequence)
         }
@@ -59,13 +71,14 @@ pub(super) async fn find_track_start(
     };
     let deadline = Instant::now() + FETCH_TIMEOUT;
     let sequence = if is_migration {
-        drop(
-            timeout(OVERLAP_FETCH_TIMEOUT, fetch_overlap(input, newest_sequence, &mut fetched_groups)).await,
-        );
-        fetched_groups.iter().map(|group| group.sequence).fold(newest_sequence, u64::min)
+        let mut overlap_groups = Vec::new();
+        let fetch = fetch_overlap(input, newest_sequence, version, max_age, &mut overlap_groups);
+        drop(timeout(OVERLAP_FETCH_TIMEOUT, fetch).await);
+        let start_sequence = overlap_groups.last().map_or(newest_sequence, |group| group.sequence);
+        fetched_groups.extend(overlap_groups);
+        start_sequence
     } else if newest_sequence == 0
-        || timeout_at(deadline, is_backlog_short(input, first_sequence, newest_sequence, backlog_factor))
-            .await
+        || timeout_at(deadline, is_backlog_short(input, first_sequence, newest_sequence, max_backlog)).await
             == Ok(Some(true))
     {
         let mut start_sequence = 0;
@@ -87,7 +100,15 @@ pub(super) async fn find_track_start(
 }
 
 /// Appends to `groups`, newest first, those that hold the [`OVERLAP_DURATION`] before group `end_sequence`.
-async fn fetch_overlap(input: &track::Consumer, mut end_sequence: u64, groups: &mut Vec<group::Consumer>) {
+/// Together they last less than `max_age`. The newest group is no longer than they are, so each ended within `max_age`.
+async fn fetch_overlap(
+    input: &track::Consumer,
+    mut end_sequence: u64,
+    version: Version,
+    max_age: Option<Duration>,
+    groups: &mut Vec<group::Consumer>,
+) {
+    let has_timestamps = Draft::from_version(version).is_some_and(Draft::has_timestamps);
     let (mut frame_count, mut byte_count, mut end_time) = (0, 0, Duration::ZERO);
     loop {
         // Each round requests as many groups as the earlier ones have received, so that large groups take few fetches.
@@ -103,8 +124,13 @@ async fn fetch_overlap(input: &track::Consumer, mut end_sequence: u64, groups: &
                     (start_time.min(time), end_time.max(time), frame_count + 1);
                 byte_count += frame.payload.len();
             }
+            let duration = end_time.saturating_sub(start_time);
+            let age = if has_timestamps { duration } else { MAX_UNTIMED_FRAME_INTERVAL * frame_count };
+            if max_age.is_some_and(|max_age| age >= max_age) {
+                return;
+            }
             groups.push(group);
-            if is_overlap_complete(end_time.saturating_sub(start_time), frame_count, byte_count) {
+            if is_overlap_complete(duration, frame_count, byte_count) {
                 return;
             }
         }
@@ -153,9 +179,9 @@ async fn is_backlog_short(
     input: &track::Consumer,
     first_sequence: u64,
     newest_sequence: u64,
-    factor: u32,
+    max_duration: Duration,
 ) -> Option<bool> {
-    let (max_duration, max_frames) = (MAX_BACKLOG_DURATION * factor, MAX_BACKLOG_FRAMES * u64::from(factor));
+    let max_frames = (MAX_BACKLOG_FRAMES as f64 * max_duration.div_duration_f64(MAX_BACKLOG_DURATION)) as u64;
     if first_sequence >= max_frames {
         return Some(false);
     }

@@ -75,6 +75,10 @@ impl Draft {
         self.0 <= 5
     }
 
+    pub(crate) fn has_timestamps(self) -> bool {
+        self.0 >= 5
+    }
+
     /// Decodes the start of a stream. Returns `None` if `input` is too short.
     pub(super) fn decode_request(self, mut input: &[u8]) -> Option<Request> {
         let stream_type = read_integer(&mut input)?;

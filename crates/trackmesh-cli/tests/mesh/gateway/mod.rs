@@ -11,6 +11,7 @@ mod encoder_sessions;
 mod fetches;
 mod ingest;
 mod isolation;
+mod lifts;
 mod media;
 mod migration;
 mod open_bugs;
