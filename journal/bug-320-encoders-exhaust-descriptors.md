@@ -6,4 +6,4 @@
 - **Fix:** Those count too, as do the ones that list a broadcast outside `--prefix`. They may also take half of the reserved quarter, so that viewers cannot keep an encoder from its relays. Beyond that the encoder is refused with `too_many_sessions`.
 - **Second fix:** The test then failed on a host with more cores. Each worker thread keeps `/proc/thread-self/schedstat` open, which the fixed reserve of 24 did not cover. The gateway now subtracts its threads and its own relay sessions, and the test sets 32 threads.
 - **Cost:** In the same run the first fix admitted 57 encoders, with 191 descriptors.
-- **Test:** `gateway::isolation::encoders_leave_descriptors_for_a_reload`, and `e2e/cases/run.sh 320`, which fails without the fix.
+- **Test:** `gateway::isolation::encoders_leave_descriptors_for_a_reload`, and `e2e/cases/run.sh 320`, which both fail without the fix.

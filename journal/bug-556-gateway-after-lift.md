@@ -5,4 +5,4 @@
 - **Cause:** The gateway took the first group that it had been delivered since for the group of the lift.
 - **Fix:** Each fetch below a lifted prefix also asks the publisher for the group that was open at the lift. The 60 s limit is gone.
 - **Cost:** One more `SEEK` for each such fetch.
-- **Test:** `rewind::fetch_with_a_max_age_refuses_only_older_groups`, which calls a new method. `lift_blocks_later_groups.py fetch` failed before, and passes.
+- **Test:** `rewind::fetch_with_a_max_age_refuses_only_older_groups`, which fails if the age is ignored. `lift_blocks_later_groups.py fetch` failed before, and passes.

@@ -5,4 +5,4 @@
 - **Cause:** A gateway refuses a track for 2 s after a relay's denial, or until it is listed again, so that the MoQ library does not serve it from its cache. Another track returned before the catalog, and announced the broadcast.
 - **Fix:** That refusal ends with the broadcast in which the track was denied, as does the cache. On the next announcement, a request waits for the listing like any other.
 - **Cost:** A request for a track that is still denied then fails after 2 s as not found, as later ones did already.
-- **Test:** `gateway::access::broadcast_that_returns_from_a_denial_waits_for_its_other_tracks`, and `e2e/cases/run.sh 561`, which fails without the fix.
+- **Test:** `gateway::access::broadcast_that_returns_from_a_denial_waits_for_its_other_tracks`, and `e2e/cases/run.sh 561`, which both fail without the fix.

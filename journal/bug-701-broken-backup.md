@@ -16,7 +16,7 @@
 
 **Rejected.** A round trip to the backup's origin before each such switch, which delays every failover.
 
-**Limit.** The switch still happens if the backup's track stops over 225 ms after the main source's, less the one-way delay between their origins. The main source's origin then has the same evidence as for a healthy backup.
+**Limit.** The switch still happens if the backup's track stops over 225 ms after the main source's, less the one-way delay between their origins. The main source's origin then has the same evidence as for a healthy backup. `main_source_does_not_yield_to_a_backup_that_loses_the_same_track_later` is expected to fail.
 
 **Cost.** A held track with a pause of over 225 ms changes its state twice.
 

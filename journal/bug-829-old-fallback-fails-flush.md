@@ -5,4 +5,4 @@
 - **Cause.** The publisher waited for an origin to end the `OUTAGE`, and an older one ignores that message.
 - **Fix.** A relay's `HELLO` has `reports_drains` for clients too. A publisher forgets its outages while it has a working session with a relay that lacks it.
 - **Cost.** With such an origin, an outage that spans the move is not detected, as in 0.4.0.
-- **Test.** `flush_reports::unanswered_outage_is_a_loss_only_at_a_fallback_that_can_answer`, and `e2e/cases/run.sh 829`, which needs the executable of 0.4.0.
+- **Test.** `flush_reports::unanswered_outage_is_a_loss_only_at_a_fallback_that_can_answer`, which fails without the fix, and `e2e/cases/run.sh 829`, which needs the executable of 0.4.0.

@@ -191,6 +191,20 @@ fn main_source_does_not_yield_to_a_distant_backup_that_loses_the_same_track() {
     });
 }
 
+// Bug 701 is partly open.
+#[test]
+#[should_panic(expected = "in the order [0, 1], expected [0]")]
+fn main_source_does_not_yield_to_a_backup_that_loses_the_same_track_later() {
+    run_cases(iter_main_first_layouts(), |simulation, &layout| {
+        let encoders = Encoders::start(simulation, layout)?;
+        simulation.set_track_frozen(encoders.tracks[MAIN][AUDIO], true);
+        simulation.run_for(millis(400))?;
+        simulation.set_track_frozen(encoders.tracks[BACKUP][AUDIO], true);
+        simulation.run_for(seconds(8))?;
+        encoders.check_starts(simulation, &[MAIN])
+    });
+}
+
 #[test]
 fn backup_with_a_lost_track_replaces_an_encoder_that_freezes_before_it_has_a_history() {
     run_cases(iter_main_first_layouts(), |simulation, &layout| {
