@@ -98,6 +98,12 @@ impl WatcherHandle {
         self.shared.update_source(|core, now| core.set_granted_interest(now, prefixes));
     }
 
+    /// Keeps the watched prefixes until a relay accepts a renewed token, and then watches the whole grant of each.
+    /// A later [`set_interest`](Self::set_interest) ends that.
+    pub fn follow_grants(&self) {
+        self.shared.update_source(|core, _| core.follow_grants());
+    }
+
     /// Requests [`ListingEvent::SourceChanged`]. Call it before [`set_interest`](Self::set_interest).
     pub fn enable_source_events(&self) {
         self.shared.update_source(|core, _| core.enable_source_events());

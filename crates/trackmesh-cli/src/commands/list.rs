@@ -48,14 +48,14 @@ pub fn run(args: Args) -> Result<(), CliError> {
         let prefixes = args.select_prefixes(options.token.as_deref());
         watcher.set_interest(prefixes.clone());
         let result = if args.watch {
+            if args.prefix.is_none() {
+                watcher.follow_grants();
+            }
             let handle = watcher.handle();
-            args.client.credentials.clone().spawn_token_renewal(options.token, move |token| {
-                handle.renew_token(token)?;
-                if args.prefix.is_none() {
-                    handle.set_interest(args.select_prefixes(Some(token)));
-                }
-                Ok(())
-            });
+            args.client
+                .credentials
+                .clone()
+                .spawn_token_renewal(options.token, move |token| handle.renew_token(token));
             print_changes(&mut watcher).await
         } else {
             print_listing(&mut watcher, prefixes).await

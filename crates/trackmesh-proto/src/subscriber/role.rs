@@ -172,6 +172,10 @@ impl<C: Consumer> Receiver<C> {
         self.request_edit(context, edit);
     }
 
+    pub fn follow_grants(&mut self) {
+        self.interest.target = Some(PrefixSet::all());
+    }
+
     pub fn renew_token(&mut self, context: &mut Context, token: String) {
         self.client.renew_token(context, token);
     }

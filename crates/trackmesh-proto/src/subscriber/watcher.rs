@@ -34,6 +34,11 @@ impl WatcherCore {
         self.0.update(now, |client, node| client.set_granted_interest(&mut node.context, prefixes));
     }
 
+    /// Keeps the watched prefixes until a relay accepts a renewed token, and then watches the whole grant of each.
+    pub fn follow_grants(&mut self) {
+        self.0.role.follow_grants();
+    }
+
     /// Requests [`ListingEvent::SourceChanged`]. It must precede the first edit.
     pub fn enable_source_events(&mut self) {
         self.0.role.get_consumer_mut().sources.enable_events();

@@ -184,6 +184,21 @@ fn watches_the_whole_grant_of_each_token_if_no_prefix_is_given() {
 }
 
 #[test]
+fn keeps_watching_the_current_grant_if_a_renewal_is_refused() {
+    let (mesh, forger) = (SecuredMesh::start(), Credentials::generate());
+    let flags = mesh.credentials.issue_token("lister", &["--subscribe", "/league/match-1"]);
+    let watcher = Process::spawn(&flags.append_to(&["ls", "--watch", "--relay", &mesh.edge.address]));
+    assert_eq!(watcher.receive_line(), format!("+ {}", TRACKS[0]));
+
+    forger.issue_token("lister", &["--subscribe", "/cup"]);
+    std::fs::write(mesh.credentials.get_path("lister.jwt"), forger.read_file("lister.jwt")).unwrap();
+    watcher.wait_for_stderr("keeping the previous token");
+    mesh.credentials.issue_token("lister", &["--subscribe", "/league"]);
+
+    assert_eq!(watcher.receive_line(), format!("+ {}", TRACKS[1]));
+}
+
+#[test]
 fn refuses_to_publish_outside_the_grant() {
     let mut mesh = SecuredMesh::start();
     let flags = mesh.credentials.issue_token("encoder", &["--publish", "/cup/match-1", "--subscribe", "/"]);
