@@ -1,8 +1,7 @@
-# 710: a short clip of the greater source comes late (open)
+# 710: a short clip of the greater source came late
 
-- **Found by:** seeds 721237 and 722622, which pass at d939784 and have no fault.
-- **Symptom:** In the first, the clip interrupts a track of four frames a second 1.5 s after its end, later than the oracle allows. In the second, the lesser epoch has no frame and alternates between stalled and live, and the clip has not started after 5.8 s.
-- **Cause:** By reading: the fix of [216](bug-216-short-greater-epoch.md) delivers such a clip only once two later records of the lesser epoch, or 5 s, show that they are concurrent. Before it, the clip was skipped with a notice.
-- **Fix:** None tried.
-- **Decision:** The fix of 216 stays, because a late clip is better than a skipped one.
-- **Test:** `seeds::scenarios_late_clip_721237_and_722622_pass`, which is expected to fail.
+- **Found by:** seeds 721237, 722622 and 732854, which have no fault.
+- **Symptom:** A clip had not started 5.8 s after its end, beside a lesser epoch that stalled meanwhile. In 721237 the oracle refused a switch for a clip.
+- **Cause:** A clip waits up to 5 s from its announcement beside a running epoch, and 5 s from the stall beside a stalled one. A stall within the first wait began the second. 721237 was an error of the oracle, and no late clip: both sources have the same priority and start time, and it did not know the `id` that then decides.
+- **Fix:** A stall that begins after the announcement does not restart the wait (`has_stalled_beside_clip`). The oracle now has each source's `id`, so it judges such ties as it does all other ranks, where it had accepted either choice.
+- **Test:** The saved scenarios `late-clip-722622`, `late-clip-732854` and `late-clip-721237`, which failed before.

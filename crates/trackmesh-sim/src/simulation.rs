@@ -99,16 +99,17 @@ impl Simulation {
         options: TrackOptions,
     ) -> TrackId {
         let options = options.with_priority(pattern.priority);
-        let result = self
-            .world
-            .update_publisher(publisher, |core, now| core.create_track_with(now, parse_path(path), options));
-        let (handle, now) = (result.expect("`path` is a track path"), self.world.now());
+        let result = self.world.update_publisher(publisher, |core, now| {
+            core.create_track_with(now, parse_path(path), options)
+                .map(|handle| (handle, core.get_source(handle).id))
+        });
+        let ((handle, source_id), now) = (result.expect("`path` is a track path"), self.world.now());
         let (name, epoch) = (self.world.get_name(publisher), handle.epoch());
         self.world.log_line(format_args!("{name} publishes {path} {epoch:?} {pattern:?}"));
         let NodeConfig::Publisher(config) = self.world.get_config(publisher) else {
             unreachable!("`publisher` has created a track")
         };
-        let track = self.oracle.history.create_track(now, publisher, config, path, epoch);
+        let track = self.oracle.history.create_track(now, publisher, config, path, epoch, source_id);
         self.sources.push((handle, pattern));
         self.run_source(track);
         track

@@ -117,31 +117,3 @@ fn scenario_skip_over_evicted_groups_310_passes() {
         (0..200).map(|seed| Scenario { seed, ..load_failing_scenario("skip-over-evicted-groups-310") });
     run_failing_scenarios(scenarios.collect());
 }
-
-// Bug 234 is open.
-#[test]
-#[should_panic(expected = "switch loses frames silently")]
-fn scenario_held_epoch_of_one_source_713307_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("held-epoch-of-one-source-713307")]);
-}
-
-// Bug 235 is open.
-#[test]
-#[should_panic(expected = "epoch lost silently")]
-fn scenario_silent_epoch_726223_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("silent-epoch-726223")]);
-}
-
-// Bug 710 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenarios_late_clip_721237_and_722622_pass() {
-    run_failing_scenarios(["late-clip-721237", "late-clip-722622"].map(load_failing_scenario).into());
-}
-
-// Bug 711 is open.
-#[test]
-#[should_panic(expected = "ended epoch follows a later one")]
-fn scenario_late_tail_729856_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("late-tail-729856")]);
-}

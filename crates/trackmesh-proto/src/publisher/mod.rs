@@ -117,6 +117,11 @@ impl PublisherCore {
         Ok(TrackHandle { id, epoch: self.0.role.get_tracks()[id].epoch })
     }
 
+    /// Returns the source of a `track` that has not ended.
+    pub fn get_source(&self, track: TrackHandle) -> crate::Source {
+        self.0.role.get_tracks()[track.id].metadata.source
+    }
+
     /// Appends a frame, in fragments if it is large.
     pub fn write_frame(
         &mut self,

@@ -22,6 +22,11 @@ impl EpochStart {
                 || self.estimate_local_micros() < other.estimate_local_micros())
     }
 
+    /// Returns whether the epoch began before the local `time`.
+    pub fn is_before(self, time: crate::Timestamp) -> bool {
+        self.local_micros < time.as_micros() as i64
+    }
+
     pub fn precedes_in_source(self, other: Self) -> bool {
         self.source_id == other.source_id && self.precedes(other)
     }

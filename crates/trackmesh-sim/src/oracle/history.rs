@@ -55,12 +55,12 @@ pub struct Publication {
     pub(super) source: usize,
     /// The publisher's wall clock at `created_at`.
     pub(super) wall_start_time: Timestamp,
-    source_rank: (u8, Duration),
+    source_rank: ((u8, Duration), u64),
     track: TrackId,
 }
 
 impl Publication {
-    /// Returns whether this epoch is certain to rank above `other`. A random id orders sources of equal rank.
+    /// Returns whether this epoch ranks above `other`. Their random `id` orders sources of equal rank.
     pub(super) fn outranks(&self, other: &Self) -> bool {
         if self.source == other.source {
             self.track > other.track
@@ -158,6 +158,7 @@ impl History {
         config: &ClientConfig,
         path: &str,
         epoch: Epoch,
+        source_id: u64,
     ) -> TrackId {
         let track = TrackId(self.publications.len());
         let source = *self.running_sources.entry(publisher).or_insert_with(|| {
@@ -176,7 +177,7 @@ impl History {
             is_finished: false,
             source,
             wall_start_time: now + config.clock_offset,
-            source_rank: self.sources[source].rank,
+            source_rank: (self.sources[source].rank, source_id),
             track,
         });
         track

@@ -43,7 +43,7 @@ impl World {
     }
 
     /// Lists the tracks within `prefix` that `relay` carries.
-    pub(crate) fn list_relay_tracks(&self, relay: NodeId, prefix: &Prefix) -> Vec<TrackStatus> {
+    pub fn list_relay_tracks(&self, relay: NodeId, prefix: &Prefix) -> Vec<TrackStatus> {
         let Some(process) = &self.nodes[relay.0].process else { return Vec::new() };
         self.get_relay(relay).list_tracks(process.read_clock(self.now), prefix, usize::MAX)
     }

@@ -39,10 +39,50 @@ fn clips_of_the_greater_source_interrupt_a_lesser_one() {
     });
 }
 
+#[test]
+fn clip_that_exceeds_the_cache_interrupts_a_lesser_source() {
+    let cases = iproduct!(
+        [Break::Silent, Break::Reset],
+        [None, Some(millis(500))],
+        [3, 5].map(seconds),
+        [false, true]
+    );
+    run_cases(cases, |simulation, &(kind, max_lag, duration, ends_backup)| {
+        let TwoSources { main, backup, edge, .. } = TwoSources::start(simulation, false)?;
+        let mut config = ClientConfig { max_lag, ..ClientConfig::default() };
+        config.limits.cache_bytes = 256 * 1024;
+        let viewer = simulation.world.add_node(NodeConfig::Subscriber(config));
+        simulation.world.add_link(viewer, edge, LinkConfig::default());
+        simulation.set_interest(viewer, &["/league"]);
+        simulation.run_for(seconds(1))?;
+        let track = publish_camera(simulation, backup);
+        simulation.run_for(seconds(3))?;
+        kind.inject(&mut simulation.world, [edge, viewer]);
+        simulation.run_for(millis(300))?;
+        let clip = simulation.publish_track(main, CAMERA, TrackPattern::with_frame_bytes(8_000));
+        simulation.run_for(duration)?;
+        simulation.end_track(clip);
+        simulation.run_for(millis(500))?;
+        kind.repair(&mut simulation.world, [edge, viewer]);
+        simulation.run_for(seconds(4))?;
+        if ends_backup {
+            simulation.end_track(track);
+        }
+        finish_tracks(simulation)?;
+        Reception::new(simulation, viewer, clip)?.check_complete()?;
+        Reception::new(simulation, viewer, track)?.check_losses_reported()
+    });
+}
+
 /// Cuts off a main source for `duration`, just after its last burst and its end. The send buffer takes the whole burst,
-/// so the announcement of the end is behind it.
-fn check_tail(simulation: &mut Simulation, kind: Break, duration: Duration, ends_backup: bool) -> Result<()> {
-    let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+/// so the announcement of the end is behind it. Returns the tracks of the main source and of the backup.
+fn cut_off_tail(
+    simulation: &mut Simulation,
+    sources: &TwoSources,
+    kind: Break,
+    duration: Duration,
+) -> Result<[TrackId; 2]> {
+    let &TwoSources { main, backup, main_origin, .. } = sources;
     let track = publish_camera(simulation, main);
     simulation.run_for(seconds(1))?;
     let backup_track = publish_camera(simulation, backup);
@@ -56,6 +96,12 @@ fn check_tail(simulation: &mut Simulation, kind: Break, duration: Duration, ends
     simulation.run_for(millis(900))?;
     kind.inject(&mut simulation.world, [main, main_origin]);
     simulation.run_for(duration)?;
+    Ok([track, backup_track])
+}
+
+fn check_tail(simulation: &mut Simulation, kind: Break, duration: Duration, ends_backup: bool) -> Result<()> {
+    let sources @ TwoSources { main, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+    let [track, backup_track] = cut_off_tail(simulation, &sources, kind, duration)?;
     if ends_backup {
         simulation.end_track(backup_track);
     }
@@ -72,11 +118,57 @@ fn tail_that_precedes_the_switch_arrives_when_its_publisher_returns() {
     });
 }
 
-// Bug 221 is open for a backup that has ended by the publisher's return.
+#[test]
+fn tail_that_precedes_the_switch_arrives_after_the_end_of_the_backup() {
+    run_cases(iproduct!(BREAKS, [1_500, 4_000, 7_000].map(millis)), |simulation, &(kind, duration)| {
+        check_tail(simulation, kind, duration, true)
+    });
+}
+
+#[test]
+fn tail_that_loses_its_route_again_is_reported() {
+    run_cases(iproduct!([false, true], [0, 20, 60].map(millis)), |simulation, &(ends_backup, delay)| {
+        let sources @ TwoSources { main, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+        let [track, backup_track] = cut_off_tail(simulation, &sources, Break::Reset, seconds(4))?;
+        if ends_backup {
+            simulation.end_track(backup_track);
+        }
+        Break::Reset.repair(&mut simulation.world, [main, main_origin]);
+        let epoch = simulation.oracle.history.get_publication(track).epoch.to_string();
+        let has_end = |simulation: &Simulation| {
+            let tracks = simulation.world.list_relay_tracks(sources.edge, &trackmesh_sim::parse_path(CAMERA));
+            tracks.iter().any(|entry| entry.epoch == epoch && entry.is_ended)
+        };
+        let deadline = simulation.world.now() + seconds(5);
+        while !has_end(simulation) {
+            ensure!(simulation.world.now() < deadline, "the edge has no announcement of the end");
+            simulation.run_for(millis(1))?;
+        }
+        simulation.run_for(delay)?;
+        [main, main_origin].into_iter().for_each(|node| simulation.world.crash_node(node));
+        simulation.run_for(seconds(15))?;
+        finish_tracks(simulation)?;
+        let reception = Reception::new(simulation, viewer, track)?;
+        reception.check_losses_reported()?;
+        reception.check_last_transition(&["finished"])
+    });
+}
+
+// Bug 221 is open for a tail that returns after the start of an epoch that began after its end.
 #[test]
 #[should_panic(expected = "frames are missing")]
-fn tail_that_precedes_the_switch_arrives_after_the_end_of_the_backup() {
-    run_cases([Break::Silent], |simulation, &kind| check_tail(simulation, kind, seconds(4), true));
+fn tail_that_precedes_the_switch_arrives_after_a_restart_of_the_backup() {
+    run_cases([Break::Silent], |simulation, &kind| {
+        let sources @ TwoSources { main, backup, main_origin, viewer, .. } =
+            TwoSources::start(simulation, false)?;
+        let [track, backup_track] = cut_off_tail(simulation, &sources, kind, seconds(3))?;
+        simulation.end_track(backup_track);
+        publish_camera(simulation, backup);
+        simulation.run_for(seconds(1))?;
+        kind.repair(&mut simulation.world, [main, main_origin]);
+        finish_tracks(simulation)?;
+        Reception::new(simulation, viewer, track)?.check_complete()
+    });
 }
 
 #[test]

@@ -287,6 +287,11 @@ impl Feed {
         self.request_records(context, id, seqs)
     }
 
+    /// Returns whether records that are fetched before their delivery will probably stay cached until then.
+    pub fn has_prefetch_capacity(&self, context: &Context) -> bool {
+        self.store.count_cache_bytes() < context.limits.cache_bytes / 2
+    }
+
     /// Returns whether each of `seqs` is cached or in a final gap. Otherwise the first that is missing is requested.
     pub fn fetch_range(&mut self, context: &mut Context, id: TrackId, seqs: Range<Seq>) -> bool {
         let (mut missing_seq, mut is_final) = (self[id].log.find_next_missing(seqs.start), true);

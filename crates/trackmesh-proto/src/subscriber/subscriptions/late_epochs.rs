@@ -1,4 +1,4 @@
-//! Delivering an ended epoch that the selection has missed, within the delivery of one that is still running (D8).
+//! Delivering an ended epoch that the selection has missed, between two others or within one that is still running (D8).
 //!
 //! That is a clip of a greater source, or a tail that was published before the switch away from it.
 
@@ -6,6 +6,7 @@ use super::switch_start::MAX_SKIPPED_TIME;
 use super::{REVIEW_INTERVAL, Subscriber};
 use crate::context::Context;
 use crate::store::TrackId;
+use crate::subscriber::delivery::Delivery;
 use crate::subscriber::epochs::Progress;
 use crate::subscriber::feed::Feed;
 use crate::timer::Timer;
@@ -15,57 +16,80 @@ use crate::{EndReason, Timestamp};
 impl Subscriber {
     /// Returns whether epoch `id` is superseded, and had ended with undelivered frames by the time from which its
     /// successor has continued the path. They had waited on its publisher's link, where no subscriber can see them.
-    fn has_unreplaced_tail(&self, now: Timestamp, feed: &Feed, id: TrackId) -> bool {
+    pub(super) fn has_unreplaced_tail(&self, now: Timestamp, feed: &Feed, id: TrackId) -> bool {
         let track = &feed[id];
-        matches!(&self.subscriptions[&id].progress, Progress::Superseded(delivery)
-            if delivery.loss.is_none()
-                && track.is_ended
-                && delivery.get_cursor() < track.join.seq
-                && track.get_join_time(now) <= delivery.delivered_until + MAX_SKIPPED_TIME)
+        feed.get_max_lag().is_none()
+            && self.subscriptions[&id].find_superseded_tail(track).is_some_and(|delivery| {
+                track.get_join_time(now) <= delivery.delivered_until + MAX_SKIPPED_TIME
+            })
     }
 
-    /// Delivers one unreplaced tail of an epoch that ran beside `current`. Returns false if there is none yet.
-    pub(super) fn try_insert_tail(
-        &mut self,
-        context: &mut Context,
-        feed: &mut Feed,
-        current: TrackId,
-    ) -> bool {
-        let (now, started_at) = (context.now, context.now.saturating_sub(feed[current].get_age(context.now)));
-        let id = self
-            .get_epochs(feed, current)
-            .iter_ended_backups()
-            .find(|id| started_at < feed[*id].get_join_time(now) && self.has_unreplaced_tail(now, feed, *id));
-        id.is_some_and(|id| feed.get_max_lag().is_none() && self.try_insert_epoch(context, feed, current, id))
+    /// Returns when the missing records of the ended epoch `id` are given up.
+    pub(super) fn get_insertion_deadline(&self, context: &Context, feed: &Feed, id: TrackId) -> Timestamp {
+        let subscription = &self.subscriptions[&id];
+        subscription
+            .get_tail_expiry(context, &feed[id])
+            .max(subscription.state_changed_at + context.timers.close_timeout)
+    }
+
+    /// Delivers or starts one unreplaced tail of the path of track `id`. Returns false if there is none yet.
+    /// It follows only an epoch that ran beside it.
+    pub(super) fn try_insert_tail(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
+        let (now, epochs) = (context.now, self.get_epochs(feed, id));
+        let current = epochs.find_current();
+        let follows_concurrent_epoch = |tail: TrackId| {
+            let ended_at = feed[tail].get_join_time(now);
+            match current {
+                Some(current) => feed[current].get_epoch_start().is_before(ended_at),
+                None => (epochs.iter_latest_starts().chain(self.tombstones.get_latest_start(&feed[id].path)))
+                    .all(|start| start.is_before(ended_at)),
+            }
+        };
+        let tail = epochs
+            .iter_superseded_tails()
+            .find(|tail| self.has_unreplaced_tail(now, feed, *tail) && follows_concurrent_epoch(*tail));
+        tail.is_some_and(|tail| self.try_insert_epoch(context, feed, current, tail))
     }
 
     /// Switches from `current` to the ended epoch `id` and back, in one step. Returns false while its records are fetched.
+    /// If no epoch is being delivered, or the cache may be too small for those records, `id` is only started.
     pub(super) fn try_insert_epoch(
         &mut self,
         context: &mut Context,
         feed: &mut Feed,
-        current: TrackId,
+        current: Option<TrackId>,
         id: TrackId,
     ) -> bool {
-        let (subscription, end_seq) = (&self.subscriptions[&id], feed[id].known_end);
-        let (start, first_seq) = match &subscription.progress {
+        let (start, first_seq) = match &self.subscriptions[&id].progress {
             Progress::Due(start) => (*start, start.seq),
             Progress::Superseded(delivery) => (JoinPoint::default(), delivery.get_cursor()),
             progress => unreachable!("`progress` is {progress:?}, expected a due or superseded epoch"),
         };
-        let deadline = subscription
-            .get_tail_expiry(context, &feed[id])
-            .max(subscription.state_changed_at + context.timers.close_timeout);
-        let is_ready = feed.fetch_range(context, id, first_seq..end_seq) || context.now >= deadline;
-        if !is_ready || self.missed_stalls.contains_key(&current) {
+        let end_seq = feed[id].known_end.max(feed[id].join.seq);
+        let is_ready = feed.fetch_range(context, id, first_seq..end_seq)
+            || context.now >= self.get_insertion_deadline(context, feed, id);
+        let starts_incomplete = feed.get_availability(id).to_announced_state().is_some()
+            && (current.is_none() || !feed.has_prefetch_capacity(context));
+        if !(is_ready || starts_incomplete)
+            || current.is_some_and(|current| self.missed_stalls.contains_key(&current))
+        {
             context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
             return false;
         }
-        self.end_delivery(feed, current, EndReason::Superseded);
-        self.deliver_backup(context, feed, id, start, end_seq);
-        self.resume_delivery(context.now, current);
+        current.inspect(|current| self.end_delivery(feed, *current, EndReason::Superseded));
+        let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
+        let progress = &mut self.subscriptions.get_mut(&id).expect("the caller found it").progress;
+        let delivery = progress.try_resume(now, track, start, queue);
+        *progress =
+            Progress::Delivering(delivery.unwrap_or_else(|| Delivery::start(now, track, start, queue)));
+        if is_ready {
+            self.abandon_delivery(context, feed, id, EndReason::Finished);
+            current.inspect(|current| self.resume_delivery(now, *current));
+        } else {
+            current.inspect(|current| self.get_subscription(*current).progress.suspend_delivery());
+        }
         self.review_epoch(context, feed, id);
-        self.review_epoch(context, feed, current);
+        current.inspect(|current| self.review_epoch(context, feed, *current));
         true
     }
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use super::breaks::SEEK_RETRY_INTERVAL;
 use super::{REVIEW_INTERVAL, Subscriber};
 use crate::context::Context;
+use crate::interest::Availability;
 use crate::stall_detector::MIN_PAST_STALL;
 use crate::store::TrackId;
 use crate::subscriber::delivery::{Delivery, HolePolicy};
@@ -110,6 +111,25 @@ impl Step {
 fn iter_backups(feed: &Feed, id: TrackId) -> impl Iterator<Item = TrackId> {
     let epochs = feed.get_store().get_index().iter_epochs(&feed[id].path).take(MAX_SEARCHED_EPOCHS);
     epochs.filter(move |other| feed[*other].metadata.source < feed[id].metadata.source)
+}
+
+/// Iterates over some earlier epochs of the source of track `id` that are still running. They share its stalls, so
+/// they are its backups only for a `period` before its start.
+fn iter_running_predecessors(
+    now: Timestamp,
+    feed: &Feed,
+    id: TrackId,
+    period: &Range<Timestamp>,
+) -> impl Iterator<Item = TrackId> {
+    let precedes_start = period.end <= now.saturating_sub(feed[id].get_age(now));
+    let epochs = feed.get_store().get_index().iter_epochs(&feed[id].path).take(MAX_SEARCHED_EPOCHS);
+    epochs.filter(move |other| {
+        precedes_start
+            && feed[*other].metadata.source == feed[id].metadata.source
+            && feed[*other].get_rank() < feed[id].get_rank()
+            && !feed[*other].is_ended
+            && feed.get_availability(*other) >= Availability::Stalled
+    })
 }
 
 impl Subscriber {
@@ -289,7 +309,8 @@ impl Subscriber {
         id: TrackId,
         Stall { period, excluded_ids, .. }: &Stall,
     ) -> Option<TrackId> {
-        let backups = iter_backups(feed, id).filter(|other| {
+        let backups = iter_backups(feed, id).chain(iter_running_predecessors(now, feed, id, period));
+        let backups = backups.filter(|other| {
             let (track, Some(subscription)) = (&feed[*other], self.subscriptions.get(other)) else {
                 return false;
             };
