@@ -4,6 +4,7 @@ import asyncio
 import base64
 import bisect
 import collections
+import contextlib
 import gc
 import hashlib
 import json
@@ -24,6 +25,7 @@ BINARY = os.path.abspath(os.environ.get("TRACKMESH_BINARY", "target/release/trac
 OLD_BINARY = os.environ.get("TRACKMESH_OLD_BINARY")
 IS_CONTROL = "control" in sys.argv[1:]
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+RESERVATIONS = []
 
 
 def get_argument(index, default):
@@ -64,14 +66,26 @@ def split_address(address):
 
 
 def bind_port(connection):
-    """Bind `connection` to a free loopback port, within STRESS_PORT_RANGE (such as 22000-23999) if that is set."""
-    first_port, last_port = map(int, os.environ.get("STRESS_PORT_RANGE", "0-0").split("-"))
+    """Bind `connection` to a free loopback port within STRESS_PORT_RANGE, by default below those that the kernel assigns."""
+    first_port, last_port = map(int, os.environ.get("STRESS_PORT_RANGE", "11000-19999").split("-"))
     for _ in range(1000):
         try:
             return connection.bind(("127.0.0.1", random.randint(first_port, last_port)))
         except OSError:
             pass
     raise OSError(f"no free port in {first_port}-{last_port}")
+
+
+def allocate_address():
+    """Return a loopback address for TCP and UDP. Its TCP port stays bound, so no other case selects it while its server is down."""
+    while True:
+        reservation = socket.socket()
+        bind_port(reservation)
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        RESERVATIONS.append(reservation)
+        with socket.socket(type=socket.SOCK_DGRAM) as udp_socket, contextlib.suppress(OSError):
+            udp_socket.bind(reservation.getsockname())
+            return f"127.0.0.1:{reservation.getsockname()[1]}"
 
 
 def make_payload(publication_id, frame_index, byte_count):
@@ -570,7 +584,7 @@ class History:
 class Mesh:
     def __init__(self, directory):
         self.directory, self.start_s, self.lock = Path(directory), time.monotonic(), threading.Lock()
-        self.processes, self.publications, self.reservations = [], [], []
+        self.processes, self.publications = [], []
         self.relays, self.links = {}, {}
         self.max_lag_s, self.has_tls, self.environment = 0, False, dict(os.environ)
         self.loop = asyncio.new_event_loop()
@@ -584,12 +598,7 @@ class Mesh:
             self.max_lag_s = max(self.max_lag_s, time.monotonic() - start_s - 0.01)
 
     def reserve_address(self):
-        """Keep the port bound, so that no other program takes it while its relay is down."""
-        reservation = socket.socket()
-        bind_port(reservation)
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self.reservations.append(reservation)
-        return f"127.0.0.1:{reservation.getsockname()[1]}"
+        return allocate_address()
 
     def spawn_process(self, log_name, *arguments, binary=BINARY, wrapper=(), environment=None):
         stream = subprocess.DEVNULL if arguments[0] == "relay" else subprocess.PIPE

@@ -8,7 +8,6 @@ import base64
 import json
 import os
 import queue
-import random
 import re
 import select
 import signal
@@ -22,6 +21,8 @@ import traceback
 import urllib.request
 from pathlib import Path
 
+from common import allocate_address
+
 BINARY = os.path.abspath(os.environ.get("TRACKMESH_BINARY", "target/release/trackmesh"))
 MOQ_BINARY = os.path.abspath(os.environ.get("MOQ_BINARY", Path.home() / ".cache/trackmesh-tools/bin/moq"))
 MOQ_RELAY_BINARY = os.path.abspath(os.environ.get("MOQ_RELAY_BINARY", Path(MOQ_BINARY).with_name("moq-relay")))
@@ -30,7 +31,7 @@ BROADCAST = "match/cam-1.hang"
 FRAME_RATE = 30
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 START_S = time.monotonic()
-processes, used_ports = [], set()
+processes = []
 
 
 def has_argument(name):
@@ -66,21 +67,6 @@ def wait_until(condition, description, timeout_s=15):
 
 def split_address(address):
     return "127.0.0.1", int(address.split(":")[1])
-
-
-def allocate_address():
-    """Return a loopback address that is free for TCP and UDP, within STRESS_PORT_RANGE if that is set."""
-    first_port, last_port = map(int, os.environ.get("STRESS_PORT_RANGE", "0-0").split("-"))
-    while True:
-        with socket.socket() as tcp_socket, socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
-            try:
-                tcp_socket.bind(("127.0.0.1", random.SystemRandom().randint(first_port, last_port)))
-                udp_socket.bind(tcp_socket.getsockname())
-            except OSError:
-                continue
-            if (port := tcp_socket.getsockname()[1]) not in used_ports:
-                used_ports.add(port)
-                return f"127.0.0.1:{port}"
 
 
 def start_process(log_name, command, stdin=subprocess.DEVNULL, stdout=None):
