@@ -9,6 +9,7 @@ mod admin;
 mod certificate;
 mod config;
 mod context;
+mod delayed_resets;
 mod descriptors;
 mod egress;
 mod ids;

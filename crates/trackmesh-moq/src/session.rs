@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use moq_net::goaway::Goaway;
-use moq_net::{Role, web_transport_trait};
+use moq_net::{Role, SessionError, web_transport_trait};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
@@ -166,7 +166,8 @@ impl ClientSession {
             }
         };
         let may_reconnect = match result {
-            Ok(moq_net::Error::Transport(_)) => true,
+            // The MoQ library closes a lost connection with an internal error, which can hide the transport's.
+            Ok(moq_net::Error::Transport(_) | moq_net::Error::Session(SessionError::Internal)) => true,
             Ok(_) | Err(Refusal::Draining) => has_sent_goaway,
             Err(_) => false,
         };

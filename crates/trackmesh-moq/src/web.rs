@@ -20,6 +20,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
 use crate::context::Context;
+use crate::delayed_resets::DelayedResets;
 use crate::refusal::Refusal;
 use crate::session::{ClientSession, HandshakeError, Link, Transport, accept_session};
 
@@ -65,7 +66,7 @@ impl WebServer {
         let Some(Upgrade { websocket, protocol, target }) = upgrade else { return Ok(None) };
         let mut config = qmux::Config::default();
         (config.max_streams_bidi, config.max_streams_uni) = (DEFAULT_MAX_STREAMS, DEFAULT_MAX_STREAMS);
-        let session = qmux::ws::Upgraded::new(websocket.await?)
+        let session = qmux::ws::Upgraded::new(DelayedResets::new(websocket.await?, &protocol))
             .with_keep_alive(qmux::ws::KeepAlive::default())
             .with_session_config(config)
             .with_alpn(&protocol)

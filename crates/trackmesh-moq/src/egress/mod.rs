@@ -115,7 +115,8 @@ impl Egress {
         let (start_sender, start_receiver) = mpsc::unbounded_channel();
         let (fetch_sender, fetch_receiver) = mpsc::unbounded_channel();
         let (encoder_sender, encoder_receiver) = mpsc::unbounded_channel();
-        let mut directory = Directory::new(spawn_origin(config.cache_bytes), request_sender);
+        let mut directory =
+            Directory::new(spawn_origin(moq_net::Hop::random(), config.cache_bytes), request_sender);
         directory.set_denied_prefixes(policy.borrow_and_update().deny_list.prefixes.clone());
         let unlisted_prefix_count = watch::Sender::new(config.prefixes.len());
         let activity =

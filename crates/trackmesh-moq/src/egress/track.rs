@@ -39,6 +39,8 @@ pub(super) struct EgressTrack {
     lost_sources: Vec<LostSource>,
     /// Whether `writer` has outlasted its epoch, and the next has not started.
     is_superseded: bool,
+    /// Whether `writer` has returned to an earlier session of its encoder, as the mesh does while the later one is stalled.
+    has_outdated_session: bool,
     /// `Some` while `writer` has outlasted the subscriber's coverage. From that time it ends if the track is not listed.
     uncovered_deadline: Option<Instant>,
     pub denial_time: Option<Instant>,
@@ -196,8 +198,10 @@ impl EgressTrack {
         if self.uncovered_deadline.take().is_some() && self.served_epoch != Some(epoch) {
             self.is_superseded = true;
         }
+        self.has_outdated_session = false;
         match (std::mem::take(&mut self.is_superseded), &mut self.writer) {
             (true, Some(writer)) if source != previous_source && source.id == previous_source.id => {
+                self.has_outdated_session = source.start_time < previous_source.start_time;
                 self.lost_sources.pop_if(|lost| lost.source == previous_source);
                 writer.await_next_epoch(!self.tail.has_recent_frame());
                 self.open_group.get_frames().iter().for_each(|frame| writer.write_frame(frame));
@@ -223,6 +227,12 @@ impl EgressTrack {
                 self.uncovered_deadline = Some(Instant::now());
             }
             (Some(writer), EndReason::Superseded) if !writer.is_native() => self.is_superseded = true,
+            // The encoder's later session, or its next, may continue the track.
+            (Some(writer), EndReason::Finished)
+                if self.has_outdated_session && !writer.is_native() && !writer.ends_cleanly(false) =>
+            {
+                (self.is_superseded, self.uncovered_deadline) = (true, Some(Instant::now()))
+            }
             _ => self.end_writer(reason == EndReason::Finished),
         }
     }
@@ -329,6 +339,23 @@ mod tests {
             let path = "/cam/hd".parse().unwrap();
             track.handle_frame(Frame::new(path, epoch, sequence, index, message.encode().into()));
         }
+    }
+
+    #[tokio::test]
+    async fn keeps_the_writer_when_an_earlier_session_ends_between_two_later_ones() {
+        let [first, second, third] = [0, 1, 2].map(|start_time| Source { start_time, id: 1, priority: 0 });
+        let (broadcast, mut track) = (moq_net::broadcast::Info::new().produce(), EgressTrack::default());
+        track.handle_request(broadcast.reserve_track("hd").unwrap());
+        start_epoch(&mut track, second, Epoch(2), 5);
+        track.accept_request(mpsc::unbounded_channel().0);
+        track.handle_end(EndReason::Superseded);
+        start_epoch(&mut track, first, Epoch(1), 3);
+
+        track.handle_end(EndReason::Finished);
+
+        assert!(track.handle_start(third, Epoch(3), 0, 0));
+        track.handle_end(EndReason::Finished);
+        assert!(!track.is_writing());
     }
 
     #[test]

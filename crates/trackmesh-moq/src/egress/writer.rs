@@ -23,6 +23,8 @@ use crate::message::{Message, parse_timestamp};
 
 /// What viewers see when the mesh lost part of a group, or the publisher abandoned it.
 pub(super) const INCOMPLETE_GROUP_ERROR: Error = Error::Old;
+/// What viewers see when a track ends without its last group. On moq-transport, `Cancel` would be a clean end.
+const INCOMPLETE_TRACK_ERROR: Error = Error::Dropped;
 /// Mesh group 0 holds several MoQ groups. A session sends the newest first, and a player begins with the first that it
 /// receives, so those after the first are held this long after the subscription.
 const HOLD_DURATION: Duration = Duration::from_millis(100);
@@ -72,7 +74,7 @@ impl FinishedTrack {
     /// Removes it from its broadcast. After a declared end, its readers still get every group and a clean end.
     pub(super) fn close_track(self) {
         // Aborting fails only if the track is already closed.
-        let _ = self.producer.abort(Error::Cancel);
+        let _ = self.producer.abort(INCOMPLETE_TRACK_ERROR);
     }
 }
 
@@ -448,7 +450,7 @@ impl TrackWriter {
             });
         }
         // Aborting fails only if the track is already closed.
-        let _ = self.producer.abort(Error::Cancel);
+        let _ = self.producer.abort(INCOMPLETE_TRACK_ERROR);
         None
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use moq_net::group;
+use moq_net::{Timestamp, group};
 use tokio::time::Instant;
 
 use super::track::MAX_AGE;
@@ -32,12 +32,26 @@ pub(super) struct GroupQueue {
     /// The first and the last of each run of sequences that have been queued, from `start_sequence` on. A fetch and each
     /// subscription may deliver the same group.
     received_ranges: BTreeMap<u64, u64>,
+    timestamp_limit: Option<(u64, Timestamp)>,
 }
 
 impl GroupQueue {
     pub(super) fn set_start(&mut self, start: TrackStart) {
         (self.start_sequence, self.next_sequence) = (start.sequence, start.sequence);
+        self.timestamp_limit = start.timestamp_limit;
         start.fetched_groups.into_iter().for_each(|group| self.push_group(group));
+    }
+
+    /// Applies [`TrackStart::timestamp_limit`] to a frame of group `sequence`.
+    pub(super) fn limit_timestamp(&self, sequence: u64, timestamp: Timestamp) -> Timestamp {
+        match self.timestamp_limit {
+            Some((end_sequence, limit))
+                if sequence < end_sequence && Duration::from(timestamp) > Duration::from(limit) =>
+            {
+                limit
+            }
+            _ => timestamp,
+        }
     }
 
     pub(super) fn push_group(&mut self, group: group::Consumer) {

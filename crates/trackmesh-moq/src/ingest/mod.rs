@@ -83,7 +83,8 @@ impl Ingest {
         client_options.token = access.token.clone();
         (client_options.limits.cache_bytes, client_options.timers.cache_duration) =
             (CACHE_BYTES, CACHE_DURATION);
-        let (origin, source_priority) = (spawn_origin(CACHE_BYTES as u64), access.source_priority);
+        let (origin, source_priority) =
+            (spawn_origin(context.egress.origin.hop(), CACHE_BYTES as u64), access.source_priority);
         let (source_ids, publisher, announced, retracted, names, broadcasts) = Default::default();
         Self {
             origin,

@@ -15,7 +15,7 @@ use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
 use super::group_queue::GroupQueue;
 use super::mesh_track::MeshTrack;
 use super::track_start::{
-    OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, TrackStart, find_track_start, get_max_start_age,
+    OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, find_track_start, get_max_start_age, resume_track,
 };
 use crate::lite::Draft;
 use crate::message::{MAX_PAYLOAD_BYTES, Message};
@@ -115,7 +115,7 @@ pub(super) async fn copy_track(
             0
         });
         queue.set_start(match is_catalog || output.get_last_sequence().is_some() {
-            true => TrackStart { sequence, fetched_groups: Vec::new() },
+            true => resume_track(&input, sequence, group.sequence, version).await,
             false => find_start(group.sequence).await,
         });
         queue.push_group(remove_age_limit(&input, group).await);
@@ -225,7 +225,8 @@ pub(super) async fn copy_track(
                 result => track_result = Some(result),
             },
             Some((sequence, index, result)) = read_frame(open_group.as_mut(), &queue) => match result {
-                Ok(Some(frame)) => {
+                Ok(Some(mut frame)) => {
+                    frame.timestamp = queue.limit_timestamp(sequence, frame.timestamp);
                     if let Some(catalog) = &mut catalog {
                         let tracks = catalog.apply_frame(index, &frame.payload)?;
                         broadcast.named_tracks.send_modify(|named| named.replace_catalog(input.name(), tracks));

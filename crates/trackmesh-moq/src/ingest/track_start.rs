@@ -1,9 +1,10 @@
 //! Finds where the copy of a track starts: at group 0 if the track has just begun, and otherwise at its newest group.
 //! After a migration it starts earlier, because viewers may not have all that the old session sent.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use moq_net::{Version, group, track};
+use moq_net::{Timestamp, Version, group, kio, track};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{CACHE_DURATION, RECONNECTION_TIMEOUT};
@@ -31,6 +32,8 @@ const UNTIMED_OVERLAP_FRAMES: u32 = 150;
 const UNTIMED_OVERLAP_BYTES: usize = 64 << 10;
 /// The longest that a frame without a timestamp is taken to last, where an earlier one may be from a denied period.
 const MAX_UNTIMED_FRAME_INTERVAL: Duration = Duration::from_millis(100);
+/// Before moq-lite 05 a fetch only waits for the subscription, whose next group follows within a round trip, or never.
+const BACKLOG_GROUP_TIMEOUT: Duration = Duration::from_millis(300);
 /// Bounds the fetches of that media. The old session supplies viewers meanwhile.
 pub(super) const OVERLAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -39,6 +42,8 @@ pub(super) struct TrackStart {
     pub sequence: u64,
     /// Groups from `sequence` on that the subscription may lack. An IETF client sends none before its newest.
     pub fetched_groups: Vec<group::Consumer>,
+    /// A group and its first timestamp, which no earlier group may exceed.
+    pub timestamp_limit: Option<(u64, Timestamp)>,
 }
 
 /// Returns how much media before the newest group is sure to follow a lift `lift_age` ago, or `None` if the encoder has
@@ -81,22 +86,84 @@ pub(super) async fn find_track_start(
         || timeout_at(deadline, is_backlog_short(input, first_sequence, newest_sequence, max_backlog)).await
             == Ok(Some(true))
     {
-        let mut start_sequence = 0;
-        let fetches = (0..first_sequence).rev().map(|sequence| (sequence, input.fetch_group(sequence, None)));
-        for (sequence, fetch) in Vec::from_iter(fetches) {
-            match timeout_at(deadline, fetch).await {
-                Ok(result) => fetched_groups.extend(result.ok()),
-                // An IETF subscription will not deliver the group either, so an earlier start would leave a hole.
-                Err(_) if !version.is_lite() => start_sequence = start_sequence.max(sequence + 1),
-                Err(_) => {}
-            }
-        }
-        start_sequence
+        fetch_backlog(input, 0..first_sequence, version, deadline, &mut fetched_groups).await
     } else {
         newest_sequence
     };
+    build_start(input, sequence, first_sequence, version, fetched_groups).await
+}
+
+/// Starts at group `sequence` of a track that the client has aborted and continued. The subscription has begun with group
+/// `first_sequence`.
+pub(super) async fn resume_track(
+    input: &track::Consumer,
+    sequence: u64,
+    first_sequence: u64,
+    version: Version,
+) -> TrackStart {
+    let mut fetched_groups = Vec::new();
+    if !version.is_lite() {
+        let max_count = MAX_BACKLOG_FRAMES * u64::from(NEW_TRACK_BACKLOG_FACTOR);
+        let sequences = sequence.max(first_sequence.saturating_sub(max_count))..first_sequence;
+        fetch_backlog(input, sequences, version, Instant::now() + FETCH_TIMEOUT, &mut fetched_groups).await;
+    }
+    build_start(input, sequence, first_sequence, version, fetched_groups).await
+}
+
+async fn build_start(
+    input: &track::Consumer,
+    sequence: u64,
+    first_sequence: u64,
+    version: Version,
+    mut fetched_groups: Vec<group::Consumer>,
+) -> TrackStart {
     fetched_groups.retain(|group| group.sequence >= sequence);
-    TrackStart { sequence, fetched_groups }
+    // An IETF fetch may lack timestamps. The MoQ library then uses its clock, which would make all earlier groups stale.
+    let timestamp_limit = match version.is_lite() || fetched_groups.is_empty() {
+        true => None,
+        false => timeout(REORDER_DURATION, read_first_timestamp(input, first_sequence)).await.ok().flatten(),
+    };
+    TrackStart {
+        sequence,
+        fetched_groups,
+        timestamp_limit: timestamp_limit.map(|time| (first_sequence, time)),
+    }
+}
+
+/// Appends the groups `sequences` to `groups`, and returns the first one that no hole follows.
+async fn fetch_backlog(
+    input: &track::Consumer,
+    sequences: Range<u64>,
+    version: Version,
+    deadline: Instant,
+    groups: &mut Vec<group::Consumer>,
+) -> u64 {
+    let mut start_sequence = sequences.start;
+    let fetches = sequences.rev().map(|sequence| (sequence, start_fetch(input, sequence, version)));
+    for (sequence, fetch) in Vec::from_iter(fetches) {
+        match timeout_at(deadline, fetch).await {
+            Ok(result) => groups.extend(result.ok()),
+            // An IETF subscription will not deliver the group either, so an earlier start would leave a hole.
+            Err(_) if !version.is_lite() => start_sequence = start_sequence.max(sequence + 1),
+            Err(_) => {}
+        }
+    }
+    start_sequence
+}
+
+async fn read_first_timestamp(input: &track::Consumer, sequence: u64) -> Option<Timestamp> {
+    Some(input.fetch_group(sequence, None).await.ok()?.read_frame().await.ok()??.timestamp)
+}
+
+/// The MoQ library sends a fetch at its first poll. On moq-lite that is left to the caller, because the subscription may
+/// deliver the group meanwhile.
+fn start_fetch(input: &track::Consumer, sequence: u64, version: Version) -> kio::Pending<track::Fetching> {
+    let fetch = input.fetch_group(sequence, None);
+    if !version.is_lite() {
+        // A later poll returns the same result.
+        let _ = kio::Pollable::poll(&*fetch, &kio::Waiter::noop());
+    }
+    fetch
 }
 
 /// Appends to `groups`, newest first, those that hold the [`OVERLAP_DURATION`] before group `end_sequence`.
@@ -109,14 +176,17 @@ async fn fetch_overlap(
     groups: &mut Vec<group::Consumer>,
 ) {
     let has_timestamps = Draft::from_version(version).is_some_and(Draft::has_timestamps);
+    let max_wait =
+        if version.is_lite() && !has_timestamps { BACKLOG_GROUP_TIMEOUT } else { OVERLAP_FETCH_TIMEOUT };
     let (mut frame_count, mut byte_count, mut end_time) = (0, 0, Duration::ZERO);
     loop {
         // Each round requests as many groups as the earlier ones have received, so that large groups take few fetches.
         let group_count = groups.len();
         let sequences = end_sequence.saturating_sub(group_count.max(1) as u64)..end_sequence;
         end_sequence = sequences.start;
-        for fetch in Vec::from_iter(sequences.rev().map(|sequence| input.fetch_group(sequence, None))) {
-            let Ok(group) = fetch.await else { continue };
+        for fetch in Vec::from_iter(sequences.rev().map(|sequence| start_fetch(input, sequence, version))) {
+            let Ok(result) = timeout(max_wait, fetch).await else { return };
+            let Ok(group) = result else { continue };
             let (mut reader, mut start_time) = (group.clone(), Duration::MAX);
             while let Ok(Some(frame)) = reader.read_frame().await {
                 let time = Duration::from(frame.timestamp);
@@ -124,8 +194,10 @@ async fn fetch_overlap(
                     (start_time.min(time), end_time.max(time), frame_count + 1);
                 byte_count += frame.payload.len();
             }
-            let duration = end_time.saturating_sub(start_time);
-            let age = if has_timestamps { duration } else { MAX_UNTIMED_FRAME_INTERVAL * frame_count };
+            let (duration, age) = match has_timestamps {
+                true => (end_time.saturating_sub(start_time), end_time.saturating_sub(start_time)),
+                false => (Duration::ZERO, MAX_UNTIMED_FRAME_INTERVAL * frame_count),
+            };
             if max_age.is_some_and(|max_age| age >= max_age) {
                 return;
             }
@@ -186,12 +258,51 @@ async fn is_backlog_short(
         return Some(false);
     }
     let mut oldest = input.fetch_group(0, None).await.ok()?;
-    let mut newest = input.fetch_group(newest_sequence, None).await.ok()?;
-    let duration = read_start_time(&mut newest).await?.saturating_sub(read_start_time(&mut oldest).await?);
+    let end_time = Duration::from(read_first_timestamp(input, newest_sequence).await?);
+    let duration = end_time.saturating_sub(oldest.read_frame().await.ok()??.timestamp.into());
     while first_sequence > 0 && duration < max_duration && matches!(oldest.read_frame().await, Ok(Some(_))) {}
     Some(duration < max_duration && oldest.index() * first_sequence < max_frames)
 }
 
-async fn read_start_time(group: &mut group::Consumer) -> Option<Duration> {
-    Some(group.read_frame().await.ok()??.timestamp.into())
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+    /// Returns the start of a migrated track whose newest group is 1000, and the time that its search takes. The encoder
+    /// answers each fetch after `delay`.
+    async fn find_migration_start(version: &str, delay: Duration) -> (u64, Duration) {
+        let origin = moq_tokio::origin::spawn();
+        let broadcast = origin.create_broadcast("cam").unwrap();
+        let producer = broadcast.create_track("audio", None).unwrap();
+        let requests = producer.dynamic();
+        tokio::spawn(async move {
+            while let Ok(request) = requests.requested_group().await {
+                tokio::spawn(async move {
+                    sleep(delay).await;
+                    let mut group = request.accept(None)?;
+                    group.write_frame(Timestamp::now(), vec![0; 500]).and_then(|()| group.finish())
+                });
+            }
+        });
+        broadcast.announce(Default::default()).unwrap();
+        let input = origin.consume().request_broadcast("cam").await.unwrap().track("audio").unwrap();
+        let (_subscription, start_time) = (input.subscribe(None).await.unwrap(), Instant::now());
+        let start = find_track_start(&input, 1000, version.parse().unwrap(), true, false, None).await;
+        (start.sequence, start_time.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fetches_the_overlap_of_a_distant_ietf_encoder_in_few_round_trips() {
+        let (sequence, duration) = find_migration_start("moq-transport-22", ROUND_TRIP).await;
+        assert_eq!(sequence, 1000 - u64::from(UNTIMED_OVERLAP_FRAMES));
+        assert!(duration < 12 * ROUND_TRIP, "{duration:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn does_not_outwait_the_old_session_for_a_group_that_a_subscription_lacks() {
+        let (_, duration) = find_migration_start("moq-lite-04", Duration::from_secs(60)).await;
+        assert!(duration < RECONNECTION_TIMEOUT / 4, "{duration:?}");
+    }
 }

@@ -6,7 +6,7 @@ use moq_tokio::moq_net::announce;
 use tokio::sync::watch;
 
 use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, build_config, expect_group, read_frame};
-use crate::harness::{JsonPublisher, Relay};
+use crate::harness::{JsonPublisher, Relay, wait_for_value};
 
 const LITE_VERSIONS: [&str; 6] =
     ["moq-lite-01", "moq-lite-02", "moq-lite-03", "moq-lite-04", "moq-lite-05", "moq-lite-06"];
@@ -110,4 +110,23 @@ async fn viewer_whose_link_stalls_while_a_native_track_restarts_gets_the_next_ep
 
     await_with_timeout("the viewer's retraction", broadcast.closed()).await;
     expect_group(&mut viewer.subscribe_track("cam", "video").await.unwrap(), 0, "second").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn client_that_publishes_what_it_views_is_no_encoder_of_that() {
+    for version in ["moq-lite-04", "moq-lite-05", "moq-lite-06"] {
+        let relay = Relay::start("r0", &[]);
+        let (gateway, mut publisher) = (Gateway::start(&relay, &[]), JsonPublisher::spawn(&[&relay], &[]));
+        let origin = moq_tokio::origin::spawn();
+        let client = gateway.connect_with_origins("http", "/", build_config(version), origin.clone(), origin);
+        publisher.write_frame("/viewed/video", true, b"key");
+        expect_group(&mut client.subscribe_track("viewed", "video").await.unwrap(), 0, "key").await;
+
+        let _camera = client.publish_camera("own");
+
+        let sessions = wait_for_value("the client's broadcast", || {
+            gateway.request_admin("/v1/sessions").ok().filter(|sessions| sessions.contains(r#""own""#))
+        });
+        assert!(!sessions.contains("viewed"), "{version}: {sessions}");
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use nix::sys::signal::Signal;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -136,4 +137,20 @@ async fn drain_delivers_the_last_frames_of_an_encoder_that_has_left() {
 
     expect_group(&mut track, 1, "last").await;
     ingest.process.wait_for_exit().assert_success();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn moq_transport_viewer_gets_no_clean_end_of_a_lost_track() {
+    let relay = Relay::start("r0", &[]);
+    let [ingest, egress] = [(); 2].map(|()| Gateway::start(&relay, &[]));
+    let (encoder, viewer) =
+        (ingest.connect_client(), egress.connect_with_version("http", "/", "moq-transport-19"));
+    let camera = encoder.publish_camera("cam");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    camera.start_group(0, "key").finish().unwrap();
+    expect_group(&mut track, 0, "key").await;
+
+    ingest.process.send_signal(Signal::SIGINT);
+
+    assert!(await_with_timeout("the abort", track.recv_group()).await.is_err());
 }

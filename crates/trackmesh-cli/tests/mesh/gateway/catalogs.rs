@@ -259,3 +259,31 @@ async fn serves_the_first_groups_of_a_track_that_is_aborted_and_created_again() 
     let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
     while await_with_timeout("group 0", track.recv_group()).await.unwrap().unwrap().sequence > 0 {}
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn copies_the_first_groups_of_a_moq_transport_track_that_continues_after_an_abort() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let (encoder, viewer) =
+        (gateway.connect_with_version("http", "/", "moq-transport-22"), gateway.connect_client());
+    let mut camera = encoder.publish_camera("cam");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    camera.start_group(100, "old").finish().unwrap();
+    expect_group(&mut track, 100, "old").await;
+    let info = camera.video.subscribe(None).info().clone();
+    camera.video.abort(Error::Timeout).unwrap();
+    assert!(await_with_timeout("the abort", track.recv_group()).await.is_err());
+
+    camera.video = camera.broadcast.create_track(VIDEO_TRACK, info).unwrap();
+    (101..=105).for_each(|sequence| camera.start_group(sequence, "new").finish().unwrap());
+
+    gateway.wait_for_payload("cam", VIDEO_TRACK, "new").await;
+    let viewer = gateway.connect_client();
+    let track = viewer.viewed.routed_broadcast("cam").await.unwrap().track(VIDEO_TRACK).unwrap();
+    await_with_timeout("group 101", async {
+        while track.fetch_group(101, None).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+}

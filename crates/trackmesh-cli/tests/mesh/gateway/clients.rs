@@ -195,15 +195,25 @@ impl Gateway {
         &self,
         scheme: &str,
         path_and_query: &str,
+        config: moq_tokio::connect::Config,
+        viewed: origin::Producer,
+    ) -> MoqClient {
+        self.connect_with_origins(scheme, path_and_query, config, viewed, moq_tokio::origin::spawn())
+    }
+
+    pub fn connect_with_origins(
+        &self,
+        scheme: &str,
+        path_and_query: &str,
         mut config: moq_tokio::connect::Config,
         viewed: origin::Producer,
+        published: origin::Producer,
     ) -> MoqClient {
         // Another test may have installed the provider.
         let _ = moq_tokio::crypto::install_default();
         config.bind = Some("127.0.0.1:0".parse().unwrap());
         config.once = Some(true);
         config.websocket.enabled = Some(scheme.starts_with("ws"));
-        let published = moq_tokio::origin::spawn();
         let client = config
             .init(Default::default())
             .unwrap()

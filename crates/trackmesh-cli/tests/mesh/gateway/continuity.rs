@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use moq_tokio::moq_net::{Hop, Timestamp, group, origin, track};
+use moq_tokio::moq_net::{Error, Hop, SessionError, Timestamp, group, origin, track};
 use nix::sys::signal::Signal;
 
-use super::clients::{Camera, Gateway, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
+use super::clients::{Camera, Gateway, MoqClient, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
 use crate::harness::Relay;
 
 fn build_route() -> origin::Route {
@@ -21,6 +21,16 @@ fn write_short_group(camera: &Camera, sequence: u64) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn new_session_continues_the_open_group_after_a_drain_has_closed_the_old_one() {
+    check_open_group(|gateway, _| gateway.process.send_signal(Signal::SIGTERM)).await;
+}
+
+/// The MoQ library reports some lost connections in the same way.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn new_session_continues_the_open_group_after_an_internal_error_has_closed_the_old_one() {
+    check_open_group(|_, session| session.connection.abort(Error::Session(SessionError::Internal))).await;
+}
+
+async fn check_open_group(close_session: impl FnOnce(&Gateway, &MoqClient)) {
     let relay = Relay::start("r0", &[]);
     let [old_gateway, gateway] =
         [&["--drain-timeout=100ms"][..], &[]].map(|flags| Gateway::start(&relay, flags));
@@ -34,7 +44,7 @@ async fn new_session_continues_the_open_group_after_a_drain_has_closed_the_old_o
     group.write_frame(Timestamp::from_millis(30).unwrap(), "delta").unwrap();
     group.finish().unwrap();
 
-    old_gateway.process.send_signal(Signal::SIGTERM);
+    close_session(&old_gateway, &old_session);
     drop(await_with_timeout("the close", old_session.connection.closed()).await);
     new_camera.broadcast.announce(route).unwrap();
 
@@ -44,19 +54,26 @@ async fn new_session_continues_the_open_group_after_a_drain_has_closed_the_old_o
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn new_session_supplies_an_outage_of_two_seconds_in_short_groups() {
-    check_outage("moq-lite-06").await;
+    check_outage("http", "moq-lite-06").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn new_session_supplies_an_outage_on_a_version_without_fetches() {
-    check_outage("moq-lite-04").await;
+    check_outage("http", "moq-lite-04").await;
 }
 
-async fn check_outage(encoder_version: &str) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn new_moq_transport_session_on_websocket_supplies_an_outage() {
+    let timestamps = check_outage("ws", "moq-transport-22").await;
+    assert!(timestamps.is_sorted(), "{timestamps:?}");
+}
+
+/// Returns the timestamps of the groups, in their order.
+async fn check_outage(encoder_scheme: &str, encoder_version: &str) -> Vec<Duration> {
     let relay = Relay::start("r0", &[]);
     let gateway = Gateway::start(&relay, &[]);
     let [old_session, new_session] =
-        [(); 2].map(|()| gateway.connect_with_version("http", "/", encoder_version));
+        [(); 2].map(|()| gateway.connect_with_version(encoder_scheme, "/", encoder_version));
     let (viewer, route) = (gateway.connect_client(), build_route());
     let [old_camera, new_camera] =
         [old_session.publish_camera_with("cam", route.clone()), new_session.create_camera("cam")];
@@ -67,12 +84,16 @@ async fn check_outage(encoder_version: &str) {
     (100..=310).for_each(|sequence| write_short_group(&new_camera, sequence));
     new_camera.broadcast.announce(route).unwrap();
 
-    let mut sequences = Vec::new();
+    let mut groups = Vec::new();
     for _ in 101..=310 {
-        sequences.push(await_with_timeout("a group", track.recv_group()).await.unwrap().unwrap().sequence);
+        let mut group = await_with_timeout("a group", track.recv_group()).await.unwrap().unwrap();
+        groups
+            .push((group.sequence, Duration::from(read_frame(&mut group).await.unwrap().unwrap().timestamp)));
     }
-    sequences.sort();
+    groups.sort();
+    let (sequences, timestamps): (Vec<_>, _) = groups.into_iter().unzip();
     assert_eq!(sequences, Vec::from_iter(101..=310));
+    timestamps
 }
 
 /// Publishes the track `score`, and returns it once its groups have passed through the gateway. The last stays open.
