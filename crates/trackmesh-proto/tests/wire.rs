@@ -152,6 +152,15 @@ fn encodes_session_messages() {
             b"\x70\x12\x3c\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0\x01\x64",
         ),
         (SessionMessage::Certificate(b"xy".into()), b"\x71\x02xy"),
+        (
+            SessionMessage::Denials {
+                is_returned: true,
+                entries: [None, Some(AGE)]
+                    .map(|lift_age| trackmesh_proto::wire::DenialEntry { prefix: parse_path("/a"), lift_age })
+                    .into(),
+            },
+            b"\x7a\x0b\x01\x02\x02/a\0\x02/a\x01\x64",
+        ),
         (SessionMessage::Handover, b"\x7c\0"),
         (SessionMessage::Yield { source_id: 5 }, b"\x74\x08\x05\0\0\0\0\0\0\0"),
         (SessionMessage::Split(true), b"\x5b\x01\x01"),

@@ -322,7 +322,9 @@ impl Role for Publisher {
             max_group_bytes: usize::MAX,
             ..ResponderPolicy::for_relay(&node.context, max_lag)
         };
-        get_session(&mut self.sessions, session.into()).responder.set_policy(policy);
+        let state = get_session(&mut self.sessions, session.into());
+        state.responder.set_policy(policy);
+        self.tracks.end_denials(&node.sessions[session.into()], state);
         self.client.mark_changed();
         Ok(())
     }
@@ -373,7 +375,7 @@ impl Role for Publisher {
                 self.announce_states(&mut node.context, paths);
             }
             SessionMessage::Deny { path, epoch, is_denied } => {
-                self.tracks.observe_denial(&path, epoch, is_denied);
+                self.tracks.observe_denial(&node.sessions[slot], &path, epoch, is_denied);
                 self.last_denied_path = is_denied.then_some(path).or(self.last_denied_path.take());
             }
             SessionMessage::Query(query) => {

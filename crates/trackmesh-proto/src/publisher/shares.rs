@@ -46,6 +46,7 @@ impl Publisher {
             node.context.timer_table.set(Timer::ShareOverlap, deadline);
         }
         let added_shares = subtract_shares(shares, session.announced_shares);
+        self.tracks.end_denials(&node.sessions[slot], session);
         if added_shares != NO_SHARES {
             self.add_shares(node, slot, added_shares, is_split || was_split);
         }

@@ -22,12 +22,13 @@ use crate::interest::Availability;
 use crate::publisher::group_times::GroupTimes;
 use crate::publisher::seeks::JoiningReader;
 use crate::responder::{MissingRecords, TrackProvider};
+use crate::session::Session;
 use crate::stall_detector::StallDetector;
 use crate::statistics::Statistics;
 use crate::store::{Track, TrackColumn, TrackId, TrackStore};
 use crate::wire::{GapRange, Record, RouteState};
 use crate::wire::{JoinPoint, RecordKind};
-use crate::{Epoch, GapReason, Path, Scope, Seq, Timestamp};
+use crate::{Epoch, GapReason, OriginId, Path, Scope, Seq, SessionId, Timestamp};
 
 /// A new origin gets an open group whole, for its joins, unless the acknowledged part is longer than this.
 const MAX_RESENT_GROUP_DURATION: Duration = Duration::from_secs(2);
@@ -37,6 +38,8 @@ pub(super) struct PublishedTracks {
     store: TrackStore,
     is_offered: TrackColumn<bool>,
     group_times: TrackColumn<GroupTimes>,
+    /// For each denied track, the session and the relay process that have sent `DENY`.
+    deniers: BTreeMap<TrackId, (SessionId, Option<OriginId>)>,
     rng: fastrand::Rng,
     source_priority: u8,
     clock_offset: Duration,
@@ -72,6 +75,7 @@ impl PublishedTracks {
             store,
             is_offered,
             group_times,
+            deniers: BTreeMap::new(),
             rng,
             source_priority,
             clock_offset,
@@ -91,16 +95,28 @@ impl PublishedTracks {
         self.last_start_time
     }
 
-    /// Handles `DENY`. The announcements keep the first allowed group, because the origin may restart.
-    pub fn observe_denial(&mut self, path: &Path, epoch: crate::Epoch, is_denied: bool) {
-        if let Some(id) = self.store.find(path, epoch)
-            && self.store[id].is_denied
-            && !is_denied
-            && !self.store[id].is_ended
-        {
+    /// Handles `DENY` from `session`. The announcements keep the first allowed group, because the origin may restart.
+    pub fn observe_denial(&mut self, session: &Session, path: &Path, epoch: crate::Epoch, is_denied: bool) {
+        let Some(id) = self.store.find(path, epoch) else { return };
+        if is_denied {
+            self.deniers.insert(id, (session.id, session.get_peer().origin));
+        } else if self.deniers.remove(&id).is_some() {
             self.store.withhold_groups(id, self.store[id].join, true);
         }
         self.store.observe_denial(path, epoch, is_denied);
+    }
+
+    /// Ends the denials of other sessions for the tracks that `session` carries, once it is established. Another relay
+    /// process may allow those tracks, and does not know that they were denied.
+    pub fn end_denials(&mut self, session: &Session, state: &PublisherSession) {
+        let Some(peer) = session.peer.as_ref().filter(|_| !state.is_leaving) else { return };
+        self.deniers.retain(|id, (denier, origin)| {
+            let is_over = *denier != session.id && state.shares[self.store[*id].share.index()];
+            if is_over && *origin != peer.origin && state.responder.find_cursor(*id).is_none() {
+                self.store.withhold_groups(*id, self.store[*id].join, true);
+            }
+            !is_over
+        });
     }
 
     pub fn create_source(&mut self, now: Timestamp, priority: u8) -> Source {
@@ -181,6 +197,7 @@ impl PublishedTracks {
             // A released track never returns, so it need not wait for another retention.
             if !self.is_offered[id] && !has_cursor {
                 self.store.remove_track(id);
+                self.deniers.remove(&id);
                 self.group_times[id] = GroupTimes::default();
             }
         }

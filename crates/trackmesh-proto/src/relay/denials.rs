@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use super::denial_backups::DenialBackups;
 use super::forwarder::Forwarder;
-use super::lifts::Lifts;
+use super::lifts::{LiftTime, Lifts};
 use crate::budget::Work;
 use crate::context::Context;
 use crate::node::Node;
@@ -13,22 +15,27 @@ use crate::path::PathRanges;
 use crate::responder::DenialPolicy;
 use crate::routing::Router;
 use crate::slot::Slot;
-use crate::wire::{SessionMessage, TrackMessage};
-use crate::{CloseReason, Epoch, OriginId, Path, PeerKind, PrefixSet, Scope};
+use crate::wire::{DenialEntry, SessionMessage, TrackMessage};
+use crate::{CloseReason, Epoch, OriginId, Path, PeerKind, PrefixSet, Scope, Timestamp};
 
 pub(super) struct Denials {
     prefixes: Arc<PrefixSet>,
     /// For each session, the paths whose denial it has yet to be told about.
     unreviewed_paths: BTreeMap<Slot, PathRanges>,
     pub lifts: Lifts,
+    pub backups: DenialBackups,
+    /// The latest time at which an earlier process of this relay can have denied a prefix.
+    started_at: LiftTime,
 }
 
 impl Denials {
-    pub fn new(prefixes: &PrefixSet) -> Self {
+    pub fn new(now: Timestamp, prefixes: &PrefixSet) -> Self {
         Self {
             prefixes: Arc::new(prefixes.clone()),
             unreviewed_paths: BTreeMap::new(),
             lifts: Lifts::default(),
+            backups: DenialBackups::new(prefixes),
+            started_at: LiftTime::from_age(now, Duration::ZERO),
         }
     }
 
@@ -42,7 +49,13 @@ impl Denials {
     pub fn set_prefixes(&mut self, node: &mut Node, forwarder: &mut Forwarder, prefixes: &PrefixSet) {
         let (removed, added) = self.prefixes.compute_edit(prefixes);
         self.prefixes = Arc::new(prefixes.clone());
-        self.lifts.insert_prefixes(&mut node.context, forwarder, removed.iter().cloned().collect());
+        let lifted_at = LiftTime::from_age(node.now(), Duration::ZERO);
+        for prefix in &removed {
+            self.lifts.insert_prefix(&mut node.context, forwarder, prefix, lifted_at);
+        }
+        if !(removed.is_empty() && added.is_empty()) {
+            self.backups.update_entries(node, &self.prefixes, &self.lifts);
+        }
         let index = forwarder.get_supply().store.get_index();
         let changed = PrefixSet::from_iter(
             removed
@@ -68,6 +81,27 @@ impl Denials {
         }
     }
 
+    /// Handles the `DENIALS` that a neighbour returns from an earlier process of this relay.
+    pub fn restore_lifts(&mut self, node: &mut Node, forwarder: &mut Forwarder, entries: &[DenialEntry]) {
+        let (now, mut has_changed) = (node.now(), false);
+        node.context.budget.spend(Work::Visit, entries.len());
+        for DenialEntry { prefix, lift_age } in entries {
+            let lifted_at =
+                lift_age.map_or(self.started_at, |age| LiftTime::from_age(now, age).min(self.started_at));
+            // The copies at several neighbours differ by their transit times.
+            let max_known_age = lifted_at.get_age(now) + node.timers().unusable_timeout;
+            let is_known =
+                self.lifts.get_times().get(prefix).is_some_and(|time| time.get_age(now) <= max_known_age);
+            if !is_known && !self.prefixes.covers(prefix) {
+                self.lifts.insert_prefix(&mut node.context, forwarder, prefix, lifted_at);
+                has_changed = true;
+            }
+        }
+        if has_changed {
+            self.backups.update_entries(node, &self.prefixes, &self.lifts);
+        }
+    }
+
     /// Passes `message` to `forwarder`, and applies present and lifted denials to a track that it announces.
     #[inline]
     pub fn handle_message(
@@ -81,7 +115,7 @@ impl Denials {
         let TrackMessage::Announce(announce) = &message else {
             return forwarder.handle_message(context, slot, message);
         };
-        let lift = self.lifts.find_recent_time(context, &announce.path);
+        let lift = self.lifts.find_time(&announce.path);
         let lift = lift.map(|lifted_at| (lifted_at, announce.path.clone(), announce.epoch));
         forwarder.handle_message(context, slot, message)?;
         if let Some((lifted_at, path, epoch)) = lift {

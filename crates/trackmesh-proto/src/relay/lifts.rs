@@ -8,24 +8,43 @@ use crate::context::Context;
 use crate::store::TrackId;
 use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, SeekTarget};
-use crate::{Epoch, Path, Prefix, PrefixSet, Scope, Timestamp};
+use crate::{Epoch, Path, Prefix, Scope, Timestamp};
 
 /// That of a join time, which is rounded up.
 const TIME_RESOLUTION: Duration = Duration::from_millis(1);
+/// Bounds a neighbour's value at a century, so that no arithmetic on it overflows.
+const MAX_LIFT_AGE: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 #[derive(Default)]
 pub(super) struct Lifts {
-    /// The prefixes that were denied until each recent change. Some cache may still have their records from then.
-    former_prefixes: Vec<(Timestamp, PrefixSet)>,
     /// When each prefix was last allowed again. An origin's `cache_duration` is unknown, so none is forgotten.
-    times: BTreeMap<Prefix, Timestamp>,
+    times: BTreeMap<Prefix, LiftTime>,
     /// The latest lift of each track. One that is unanswered has a [`Timer::Lift`].
     questions: BTreeMap<TrackId, Question>,
 }
 
+/// Microseconds on the local clock. It is negative if an earlier process lifted the denial before that clock's zero.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(super) struct LiftTime(i64);
+
+impl LiftTime {
+    pub fn from_age(now: Timestamp, age: Duration) -> Self {
+        Self(now.as_micros() as i64 - age.min(MAX_LIFT_AGE).as_micros() as i64)
+    }
+
+    pub fn get_age(self, now: Timestamp) -> Duration {
+        Duration::from_micros((now.as_micros() as i64 - self.0).max(0) as u64)
+    }
+
+    /// Probes of backups have the id 0.
+    fn to_query_id(self) -> u64 {
+        (self.0 / 1000).rem_euclid(1 << 48) as u64 + 1
+    }
+}
+
 struct Question {
     path: Path,
-    lifted_at: Timestamp,
+    lifted_at: LiftTime,
     state: QuestionState,
 }
 
@@ -39,28 +58,33 @@ enum QuestionState {
     Answered,
 }
 
-/// Returns for how long a record may be cached. A segment expires as a whole, so a record can outlive its retention.
+/// Returns for how long after a lift a live stream or a recovery may have the denied period, so that a track waits for
+/// its answer. A segment expires as a whole, so a record can outlive its retention.
 fn get_max_age(context: &Context) -> Duration {
     context.timers.retention.max(context.timers.cache_duration) + context.timers.retention / 2
 }
 
-/// Probes of backups have the id 0.
-fn to_query_id(lifted_at: Timestamp) -> u64 {
-    lifted_at.as_millis() + 1
-}
-
 impl Lifts {
-    /// Keeps what was published below `prefixes` until now from being delivered.
-    pub fn insert_prefixes(&mut self, context: &mut Context, forwarder: &mut Forwarder, prefixes: PrefixSet) {
-        for prefix in prefixes.iter() {
-            self.times.insert(prefix.clone(), context.now);
-            let index = forwarder.get_supply().store.get_index();
-            for id in Vec::from_iter(index.iter_range(Scope::ANY, prefix.to_range())) {
-                self.start_question(context, forwarder, id, context.now);
+    pub fn get_times(&self) -> &BTreeMap<Prefix, LiftTime> {
+        &self.times
+    }
+
+    /// Keeps what was published below `prefix` until `lifted_at` from being delivered.
+    pub fn insert_prefix(
+        &mut self,
+        context: &mut Context,
+        forwarder: &mut Forwarder,
+        prefix: &Prefix,
+        lifted_at: LiftTime,
+    ) {
+        self.times.insert(prefix.clone(), lifted_at);
+        let index = forwarder.get_supply().store.get_index();
+        for id in Vec::from_iter(index.iter_range(Scope::ANY, prefix.to_range())) {
+            if forwarder.get_supply().store[id].get_age(context.now) >= lifted_at.get_age(context.now)
+                && self.questions.get(&id).is_none_or(|question| question.lifted_at <= lifted_at)
+            {
+                self.start_question(context, forwarder, id, lifted_at);
             }
-        }
-        if !prefixes.is_empty() {
-            self.former_prefixes.push((context.now, prefixes));
         }
     }
 
@@ -70,11 +94,12 @@ impl Lifts {
         context: &mut Context,
         forwarder: &mut Forwarder,
         id: TrackId,
-        lifted_at: Timestamp,
+        lifted_at: LiftTime,
     ) {
         let track = &forwarder.get_supply().store[id];
         let (path, join, is_ended) = (track.path.clone(), track.join, track.is_ended);
-        let has_denied_join = track.get_join_time(context.now) <= lifted_at + TIME_RESOLUTION;
+        let has_denied_join =
+            track.get_join_age(context.now) + TIME_RESOLUTION >= lifted_at.get_age(context.now);
         if has_denied_join {
             forwarder.withhold_groups(id, join);
         }
@@ -92,15 +117,18 @@ impl Lifts {
     ) {
         let question = self.questions.get_mut(&id).expect("the caller has found the question");
         question.state = state;
+        // After that time, only a rewind into an origin's longer cache needs the answer.
+        let remaining_time = get_max_age(context).saturating_sub(question.lifted_at.get_age(context.now));
+        let is_pending = state != QuestionState::Answered && !remaining_time.is_zero();
         let deadline = match state {
-            QuestionState::AwaitingRoute => question.lifted_at + get_max_age(context),
+            QuestionState::AwaitingRoute if is_pending => context.now + remaining_time,
             QuestionState::Due => context.now,
             QuestionState::Sent | QuestionState::Repeated => context.now + context.timers.unusable_timeout,
-            QuestionState::Answered => Timestamp::MAX,
+            QuestionState::AwaitingRoute | QuestionState::Answered => Timestamp::MAX,
         };
         context.timer_table.set(Timer::Lift(id), deadline);
-        forwarder.set_lift_pending(context, id, state != QuestionState::Answered);
-        let is_awaited = matches!(state, QuestionState::Due | QuestionState::Sent);
+        forwarder.set_lift_pending(context, id, is_pending);
+        let is_awaited = is_pending && matches!(state, QuestionState::Due | QuestionState::Sent);
         forwarder.set_lift_awaited(context, (question.path.clone(), id), is_awaited);
     }
 
@@ -115,19 +143,19 @@ impl Lifts {
     /// Keeps a client's `SEEK` for an age from reaching into a lifted denial.
     pub fn limit_seek(&self, now: Timestamp, query: &mut QueryBody) {
         if let QueryBody::Seek { path, target: SeekTarget::Age(age), .. } = query
-            && !self.times.is_empty()
+            && let Some(lifted_at) = self.find_time(path)
         {
-            let times =
-                (0..=path.segments().count()).filter_map(|depth| self.times.get(&path.truncate(depth)));
-            *age = times.map(|time| now.duration_since(*time)).fold(*age, Duration::min);
+            *age = lifted_at.get_age(now).min(*age);
         }
     }
 
-    /// Returns when a denial of `path` was lifted, if records from then may still be cached.
+    /// Returns when a denial of `path` was last lifted.
     #[inline]
-    pub fn find_recent_time(&mut self, context: &Context, path: &Path) -> Option<Timestamp> {
-        self.former_prefixes.retain(|(lifted_at, _)| context.now < *lifted_at + get_max_age(context));
-        self.former_prefixes.iter().rfind(|(_, prefixes)| prefixes.covers(path)).map(|(time, _)| *time)
+    pub fn find_time(&self, path: &Path) -> Option<LiftTime> {
+        if self.times.is_empty() {
+            return None;
+        }
+        (0..=path.segments().count()).filter_map(|depth| self.times.get(&path.truncate(depth))).max().copied()
     }
 
     /// Follows an announcement of a track that this relay may not have carried at `lifted_at`.
@@ -136,11 +164,11 @@ impl Lifts {
         context: &mut Context,
         forwarder: &mut Forwarder,
         (path, epoch): (&Path, Epoch),
-        lifted_at: Timestamp,
+        lifted_at: LiftTime,
     ) {
         let store = &forwarder.get_supply().store;
         if let Some(id) = store.find(path, epoch)
-            && lifted_at + store[id].get_age(context.now) > context.now
+            && store[id].get_age(context.now) > lifted_at.get_age(context.now)
             && self.questions.get(&id).is_none_or(|question| question.lifted_at < lifted_at)
         {
             self.start_question(context, forwarder, id, lifted_at);
@@ -150,17 +178,18 @@ impl Lifts {
     /// Handles [`Timer::Lift`]. Only a publisher has the times of publication.
     pub fn send_question(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
         let Some(&Question { lifted_at, state, .. }) = self.questions.get(&id) else { return };
-        let (supply, age) = (forwarder.get_supply(), context.now.duration_since(lifted_at));
+        let (supply, age) = (forwarder.get_supply(), lifted_at.get_age(context.now));
         let routes = (supply.upstreams.iter_classes().filter(|class| class.has_records()))
             .flat_map(|class| supply.iter_selected_routes(id, class));
         let state = match routes.max_by_key(|route| route.state) {
-            _ if age >= get_max_age(context) => QuestionState::Answered,
             None => QuestionState::AwaitingRoute,
             Some(route) => {
                 let (path, epoch) = (supply.store[id].path.clone(), supply.store[id].epoch);
                 let body = QueryBody::Seek { path, epoch, target: SeekTarget::Age(age) };
-                context
-                    .try_send_query(route.slot, Query::new(to_query_id(lifted_at), route.scope, body).into());
+                context.try_send_query(
+                    route.slot,
+                    Query::new(lifted_at.to_query_id(), route.scope, body).into(),
+                );
                 if state == QuestionState::Due { QuestionState::Sent } else { QuestionState::Repeated }
             }
         };
@@ -173,7 +202,7 @@ impl Lifts {
             && let Some(id) = forwarder.get_supply().store.find(path, *epoch)
             && let Some(question) = self.questions.get(&id)
             && question.state != QuestionState::Answered
-            && to_query_id(question.lifted_at) == answer.query_id
+            && question.lifted_at.to_query_id() == answer.query_id
         {
             if *is_retained {
                 forwarder.withhold_groups(id, *start);

@@ -6,6 +6,7 @@ mod balancer;
 mod client_demand;
 mod delivery_reports;
 mod demand;
+mod denial_backups;
 mod denials;
 mod drain;
 mod fan_in;

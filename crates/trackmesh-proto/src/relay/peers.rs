@@ -122,6 +122,7 @@ impl Relay {
         if self.hold_down_deadlines.get(&origin).is_some_and(|deadline| now < *deadline) {
             self.router.mark_neighbour_stalled(id);
         }
+        self.denials.backups.handle_neighbour(&mut node.context, session);
         self.recalls.handle_neighbour(node, &self.router, id, origin);
         self.update_isolation(node);
         self.apply_routing_events(node);

@@ -66,7 +66,7 @@ pub(super) struct Relay {
 impl Relay {
     pub fn new(node: &mut Node, config: RelayConfig, origin: OriginId) -> Self {
         let mut relay = Self {
-            denials: Denials::new(&config.denied_prefixes),
+            denials: Denials::new(node.now(), &config.denied_prefixes),
             router: Router::new(node.now(), &config, origin),
             config,
             origin,
@@ -352,6 +352,12 @@ impl Role for Relay {
                         (&path, epoch),
                     );
                 }
+            }
+            (SessionMessage::Denials { is_returned: true, entries }, true) => {
+                self.denials.restore_lifts(node, &mut self.forwarder, &entries)
+            }
+            (SessionMessage::Denials { is_returned: false, entries }, true) => {
+                self.denials.backups.insert_backup(now, session, entries)
             }
             (SessionMessage::Refuse { scope, path }, true) => {
                 self.forwarder.handle_refusal(&mut node.context, id.into(), scope, &path)

@@ -193,7 +193,7 @@ impl Track {
     }
 
     /// Returns the age of the record at `join`, or less. Unlike a [`Timestamp`], it can precede the start of this process.
-    fn get_join_age(&self, now: Timestamp) -> Duration {
+    pub fn get_join_age(&self, now: Timestamp) -> Duration {
         let age_ms = to_wrapping_millis(now, Duration::ZERO).wrapping_sub(self.join_time_ms);
         let rounding = Duration::from_micros(now.as_micros().next_multiple_of(1000) - now.as_micros());
         Duration::from_millis(age_ms.into()).saturating_sub(rounding)

@@ -120,6 +120,14 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             epoch: Epoch(reader.read_u64()?),
             is_denied: reader.read_bool("is_denied")?,
         }),
+        MessageType::Denials => Message::Session(SessionMessage::Denials {
+            is_returned: reader.read_bool("is_returned")?,
+            entries: reader.read_list(|reader| {
+                let (prefix, is_lifted) = (reader.read_path()?, reader.read_bool("is_lifted")?);
+                let lift_age = is_lifted.then(|| reader.read_duration("lift_age")).transpose()?;
+                Ok(super::DenialEntry { prefix, lift_age })
+            })?,
+        }),
         MessageType::Refuse => Message::Session(SessionMessage::Refuse {
             scope: reader.read_scope()?,
             path: reader.read_path()?,

@@ -112,6 +112,16 @@ impl SessionMessage<'_> {
                 body.push((*is_denied).into());
                 MessageType::Deny
             }
+            Self::Denials { is_returned, entries } => {
+                body.push((*is_returned).into());
+                body.write_varint(entries.len() as u64);
+                for entry in entries {
+                    body.write_text(entry.prefix.as_str());
+                    body.push(entry.lift_age.is_some().into());
+                    entry.lift_age.inspect(|age| body.write_duration(*age));
+                }
+                MessageType::Denials
+            }
             Self::Refuse { scope, path } => {
                 body.write_u64(scope.0);
                 body.write_text(path.as_str());

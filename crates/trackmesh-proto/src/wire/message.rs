@@ -61,6 +61,7 @@ pub(super) enum MessageType {
     Lag = 0x4a,
     Health = 0x4b,
     Deny = 0x50,
+    Denials = 0x7a,
     Pause = 0x58,
     Paused = 0x59,
     LinkLag = 0x5a,
@@ -151,6 +152,12 @@ pub enum SessionMessage<'a> {
         /// False tells a publisher that the denial is over.
         is_denied: bool,
     },
+    /// A relay's denied and lifted prefixes, which the receiver keeps for the sender's next process (D14).
+    Denials {
+        /// Whether they are instead those of the receiver's previous process.
+        is_returned: bool,
+        entries: Vec<DenialEntry>,
+    },
     /// A link on the way to the origin has no capacity for interest that covers `path` (E10).
     Refuse {
         scope: Scope,
@@ -225,6 +232,14 @@ pub enum SessionMessage<'a> {
         message_type: u8,
         body: &'a [u8],
     },
+}
+
+/// A prefix that a relay denies, or has denied.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct DenialEntry {
+    pub prefix: Prefix,
+    /// The time since its denial was lifted, if it has been.
+    pub lift_age: Option<Duration>,
 }
 
 /// Tombstones of an origin may be gone, which a relay that never knew it must report (D12).

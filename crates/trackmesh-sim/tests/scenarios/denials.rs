@@ -397,3 +397,142 @@ fn join_soon_after_a_lift_starts_at_the_open_group_before_synced() {
         assert_eq!(first_group, Some(Some(29)), "`has_parked_route` is {has_parked_route}");
     }
 }
+
+fn add_rewinding_subscriber(world: &mut World, relay: NodeId, rewind: std::time::Duration) -> NodeId {
+    let config = ClientConfig { name: "subscriber".into(), rewind, ..ClientConfig::default() };
+    let subscriber = world.add_node(NodeConfig::Subscriber(config));
+    world.add_link(subscriber, relay, LinkConfig::default());
+    subscriber
+}
+
+/// A restarted relay has an empty list, so without a reload the restart itself lifts the denial.
+#[test]
+fn restarted_relay_serves_nothing_of_a_period_that_it_has_denied() {
+    let cases = crate::grid::iproduct!([(1, 0), (2, 0), (2, 1), (3, 2)], [false, true], [1, 2]);
+    for ((relay_count, denying_index), has_reload, restart_count) in cases {
+        let world = &mut World::new(1);
+        let relays = Vec::from_iter((0..relay_count).map(|index| world.add_relay(&format!("relay-{index}"))));
+        relays.windows(2).for_each(|pair| world.add_link(pair[1], pair[0], LinkConfig::default()));
+        let (relay, publisher) = (relays[denying_index], world.add_publisher("publisher", &relays[..1]));
+        let subscriber = add_rewinding_subscriber(world, relays[relay_count - 1], seconds(10));
+        deny_prefixes(world, relay, &["/league"]);
+        world.run_for(seconds(3));
+        let [track, clip] = create_idle_tracks(world, publisher, "/league", 2)[..] else { unreachable!() };
+        write_groups(world, publisher, track, 10);
+        write_groups(world, publisher, clip, 5);
+        world.update_publisher(publisher, |core, now| core.end_track(now, clip).unwrap());
+        write_groups(world, publisher, track, 10);
+        if has_reload {
+            deny_prefixes(world, relay, &[]);
+            world.run_for(millis(100));
+            write_groups(world, publisher, track, 10);
+        }
+
+        for _ in 0..restart_count {
+            world.restart_node(relay);
+            write_groups(world, publisher, track, 20);
+        }
+        request_interest(world, subscriber, &["/"]);
+
+        // A publisher learns of a lift by a restart only when it reconnects.
+        let max_first_group = if !has_reload && denying_index == 0 { 24 } else { 20 };
+        let (groups, end) = (list_groups(world), 20 + 10 * u64::from(has_reload) + 20 * restart_count);
+        assert!(
+            (19..=max_first_group).contains(&groups[0]) && groups == Vec::from_iter(groups[0]..end),
+            "relay {denying_index} of {relay_count}, `has_reload` {has_reload}, {restart_count} restarts: {groups:?}"
+        );
+    }
+}
+
+#[test]
+fn restarts_long_after_a_lift_lose_nothing() {
+    for (denying_index, has_reload) in crate::grid::iproduct!([0, 1], [false, true]) {
+        let world = &mut World::new(1);
+        let relays: [NodeId; 2] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &relays[..1]);
+        let subscriber = world.add_subscriber("subscriber", &relays[1..]);
+        deny_prefixes(world, relays[denying_index], &["/league"]);
+        world.run_for(seconds(3));
+        let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+        write_groups(world, publisher, track, 20);
+        match has_reload {
+            true => deny_prefixes(world, relays[denying_index], &[]),
+            false => world.restart_node(relays[denying_index]),
+        }
+        write_groups(world, publisher, track, 30);
+        request_interest(world, subscriber, &["/"]);
+        world.run_for(millis(500));
+
+        for relay in [relays, relays].concat() {
+            world.crash_node(relay);
+            write_groups(world, publisher, track, 30);
+            world.restart_node(relay);
+            write_groups(world, publisher, track, 50);
+        }
+
+        assert_eq!(
+            list_groups(world),
+            Vec::from_iter(49..370),
+            "relay {denying_index}, `has_reload` {has_reload}"
+        );
+    }
+}
+
+#[test]
+fn fetch_from_a_longer_cache_of_the_origin_gets_no_group_of_a_lifted_denial() {
+    for has_restart in [false, true] {
+        let world = &mut World::new(1);
+        let mut config = RelayConfig::new("origin".parse().unwrap());
+        config.timers.cache_duration = seconds(60);
+        let (origin, edge) = (world.add_node(NodeConfig::Relay(config)), world.add_relay("edge"));
+        world.add_link(edge, origin, LinkConfig::default());
+        let (publisher, subscriber) =
+            (world.add_publisher("publisher", &[origin]), world.add_subscriber("subscriber", &[edge]));
+        deny_prefixes(world, edge, &["/league"]);
+        world.run_for(seconds(3));
+        let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+        write_groups(world, publisher, track, 50);
+        deny_prefixes(world, edge, &[]);
+        write_groups(world, publisher, track, 200);
+        if has_restart {
+            world.restart_node(edge);
+        }
+        request_interest(world, subscriber, &["/"]);
+        write_groups(world, publisher, track, 30);
+
+        let fetch_results = [20, 48, 51].map(|group| {
+            let path = parse_path(&format_track_path("/league", 0));
+            world.update_subscriber(subscriber, |core, now| {
+                core.request_groups(now, path, track.epoch(), group..group + 1)
+            });
+            let observations = collect_observations(world, seconds(2));
+            observations.iter().find_map(|(_, observation)| match observation {
+                Observation::Subscriber(Event::Fetched { result, .. }) => Some(result.is_ok()),
+                _ => None,
+            })
+        });
+        assert_eq!(fetch_results, [false, false, true].map(Some), "`has_restart` is {has_restart}");
+    }
+}
+
+// Bug 415 is open: no running process knows of the lift.
+#[test]
+#[should_panic(expected = "the rewind starts in the denied period")]
+fn edge_that_restarts_with_its_only_neighbour_serves_nothing_of_the_denied_period() {
+    let world = &mut World::new(1);
+    let [origin, hub, edge] = add_chain(world, LinkConfig::default());
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[origin]), add_rewinding_subscriber(world, edge, seconds(10)));
+    deny_prefixes(world, edge, &["/league"]);
+    world.run_for(seconds(3));
+    let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+    write_groups(world, publisher, track, 20);
+    deny_prefixes(world, edge, &[]);
+    write_groups(world, publisher, track, 10);
+
+    [hub, edge].into_iter().for_each(|relay| world.restart_node(relay));
+    write_groups(world, publisher, track, 30);
+    request_interest(world, subscriber, &["/"]);
+
+    assert!(list_groups(world)[0] >= 19, "the rewind starts in the denied period");
+}
