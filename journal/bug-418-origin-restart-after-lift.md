@@ -6,4 +6,4 @@
 - **Fix:** The publisher records the newest group of a running track at `DENY` with `is_denied` false, and announces it.
 - **Cost:** It needs an upgraded publisher.
 - **Test:** `denials::origin_that_restarts_after_a_lift_serves_nothing_of_the_denied_period`, which failed without the fix. `lifted_denial_origin_restart.py` passes.
-- **Remains:** A track that had ended, and a lift that the publisher did not hear of, belong to bug 415.
+- **See also:** Bug 415 covers a track that had ended, and a lift that the publisher did not hear of.
