@@ -109,11 +109,11 @@ fn scenario_crossing_fetch_706017_passes() {
     run_failing_scenarios(scenarios.collect());
 }
 
-// Bug 634 is open. It shows with about one seed of 30.
+// The race occurs with about one seed of 30.
 #[test]
-#[should_panic(expected = "needless gap")]
 fn scenario_skip_over_evicted_groups_310_passes() {
-    let scenarios =
-        (0..200).map(|seed| Scenario { seed, ..load_failing_scenario("skip-over-evicted-groups-310") });
-    run_failing_scenarios(scenarios.collect());
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/skip-over-evicted-groups-310.ron");
+    let scenario = Scenario::load_file(path.as_ref()).unwrap();
+    let report = run_scenarios(Vec::from_iter((0..200).map(|seed| Scenario { seed, ..scenario.clone() })));
+    assert!(report.failures.is_empty(), "{report}");
 }

@@ -230,13 +230,25 @@ impl Responder {
         // A reader that has not asked to skip keeps the groups that it can still get if capacity returns.
         let is_requested =
             self.policy.max_lag.min(cursor.routes.get_max_lag()) < context.timers.get_default_max_lag();
-        let mut boundaries = track
+        let boundaries = track
             .log
             .iter_boundaries(cursor.next_seq)
             .take_while(|(start, _)| !is_requested && start.seq < track.join.seq);
-        let end = boundaries
-            .find(|(_, arrival)| get_wait(*arrival) < self.policy.max_lag / 2)
-            .map_or(track.join, |entry| entry.0);
+        let (mut last_late, mut end) = (None, track.join);
+        for (start, arrival) in boundaries {
+            if get_wait(arrival) < self.policy.max_lag / 2 {
+                end = start;
+                break;
+            }
+            last_late = Some(start);
+        }
+        // The groups that this cache has evicted between those two may be recent, and can be fetched again.
+        if let Some(start) = last_late
+            && track.eviction == Some(Eviction::Budget)
+            && start.group + 1 < end.group
+        {
+            end = Some(start).filter(|start| start.seq > cursor.next_seq)?;
+        }
         Some(GapRange {
             seqs: cursor.next_seq..end.seq,
             first_group: if let RecordKind::GroupStart { group } = record.decode().kind { group } else { 0 },
