@@ -4,6 +4,7 @@ use super::shares::ShareSet;
 use crate::Timestamp;
 use crate::scope::Share;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// A point in the application's sequence of writes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,6 +40,8 @@ pub(super) struct SentOffset {
 pub(super) struct Confirmations {
     /// Those that are not yet acknowledged.
     offsets: VecDeque<SentOffset>,
+    /// For the last two `ACK`s that showed progress, the age of the oldest output that they did not include.
+    unread_ages: [Duration; 2],
     /// When the session last had nothing to send.
     pub idle_at: Timestamp,
     /// The size of the frames that it had sent by then.
@@ -71,12 +74,27 @@ impl Confirmations {
         self.offsets.front().map(|sent| sent.sent_at)
     }
 
+    /// Returns a lower bound of the current round trip, with its queues. A break can have raised only the last sample.
+    pub fn get_min_round_trip(&self) -> Duration {
+        self.unread_ages[0].min(self.unread_ages[1])
+    }
+
     /// Advances each share's entry in `acknowledged` to its newest checkpoint within `bytes_read`.
-    pub fn handle_ack(&mut self, bytes_read: u64, acknowledged: &mut [Checkpoint; Share::COUNT]) {
+    pub fn handle_ack(
+        &mut self,
+        now: Timestamp,
+        bytes_read: u64,
+        acknowledged: &mut [Checkpoint; Share::COUNT],
+    ) {
+        let old_count = self.offsets.len();
         while let Some(sent) = self.offsets.pop_front_if(|first| first.offset <= bytes_read) {
             for index in (0..Share::COUNT).filter(|index| sent.shares[*index]) {
                 acknowledged[index] = acknowledged[index].max(sent.checkpoint);
             }
+        }
+        if self.offsets.len() < old_count {
+            let unread_age = now.duration_since(self.get_oldest_unread_time().unwrap_or(now));
+            self.unread_ages = [self.unread_ages[1], unread_age];
         }
     }
 }

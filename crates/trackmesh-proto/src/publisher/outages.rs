@@ -76,11 +76,13 @@ impl Publisher {
         let was_in_outage = std::mem::replace(&mut self.outages.is_in_progress, session.is_none());
         let Some(session) = session else { return };
         let (now, timers, store) = (node.now(), node.timers(), self.tracks.get_store());
+        // The window measures the round trip only at the handshake, and on a full link.
+        let min_round_trip = self.sessions[&session.id.into()].confirmations.get_min_round_trip();
+        let round_trip = session.send_window.get_round_trip().max(min_round_trip);
         let contact = OriginContact {
             origin: session.get_peer().origin,
             time: now.min(session.detector.get_last_round_trip() + timers.unusable_timeout),
-            max_outage: timers.retention
-                + timers.estimate_recovery_time(session.send_window.get_round_trip()),
+            max_outage: timers.retention + timers.estimate_recovery_time(round_trip),
         };
         let Some(previous) = self.outages.last_contact.replace(contact) else { return };
         if was_in_outage {

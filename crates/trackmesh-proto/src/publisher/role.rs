@@ -410,9 +410,9 @@ impl Role for Publisher {
         Ok(())
     }
 
-    fn handle_ack(&mut self, _context: &mut Context, slot: Slot, bytes_read: u64) {
+    fn handle_ack(&mut self, context: &mut Context, slot: Slot, bytes_read: u64) {
         let confirmations = &mut get_session(&mut self.sessions, slot).confirmations;
-        confirmations.handle_ack(bytes_read, &mut self.acknowledged_by_share);
+        confirmations.handle_ack(context.now, bytes_read, &mut self.acknowledged_by_share);
         self.acknowledged =
             self.acknowledged_by_share.into_iter().reduce(Checkpoint::min).unwrap_or_default();
     }

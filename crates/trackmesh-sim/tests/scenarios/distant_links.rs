@@ -56,7 +56,7 @@ fn check_distant_break(simulation: &mut Simulation, case: &(Hop, Break, u64)) ->
     check_break(simulation, *case, false)
 }
 
-/// The round trips rise after the sessions have begun, so the publisher knows its own only if it `reconnects`.
+/// The round trips rise after the sessions have begun, so a handshake measures the publisher's only if it `reconnects`.
 fn check_break(
     simulation: &mut Simulation,
     (hop, kind, break_ms): (Hop, Break, u64),
@@ -101,11 +101,13 @@ fn publisher_keeps_its_records_for_the_round_trips_of_a_new_session() {
     });
 }
 
-// Bug 611 is open for a publisher whose round trip has risen since its handshake.
+/// Its round trip has risen since its handshake.
 #[test]
-#[should_panic(expected = "needless gap")]
 fn break_of_a_distant_publisher_within_retention_loses_nothing() {
-    run_cases([(Hop::Publisher, Break::OneWay, 9_900)], check_distant_break);
+    run_cases(
+        iproduct!([Hop::Publisher], [Break::OneWay, Break::Silent, Break::Reset], [9_900, 9_200]),
+        check_distant_break,
+    );
 }
 
 #[test]
