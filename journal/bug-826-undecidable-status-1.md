@@ -20,5 +20,13 @@
 A neighbour's unanswered `FETCH` also withholds `CONFIRM` if it is for a rewind, because the message does not say so. Not waiting for it would lose a recovery behind a relay before 0.5.0, which reports no lateness.
 
 **Tests.** In `flush_results::`: `flush_of_two_separated_relays_succeeds_only_if_its_publisher_reaches_both` and
-`outage_of_the_only_origin_late_in_a_flush_fails_it_only_after_one_retention`. `survivor_of_two_relays_confirms_if_the_other_falls_silent` and
-`flush_reports::rewind_over_a_slow_link_of_the_origin_fails_no_flush` and `relay_that_stops_as_its_last_viewer_leaves_fails_no_flush` are expected to fail.
+`outage_of_the_only_origin_late_in_a_flush_fails_it_only_after_one_retention`. Each open case has one that is expected to fail:
+
+| Module | Test |
+|---|---|
+| `flush_results` | `survivor_of_two_relays_confirms_if_the_other_falls_silent` |
+| `flush_reports` | `relay_that_stops_as_its_last_viewer_leaves_fails_no_flush` |
+| `flush_results` | `long_outage_of_the_only_origin_fails_no_flush_whose_frames_were_delivered` |
+| `flush_results` | `outage_that_ends_just_before_frames_expire_fails_no_flush` |
+| `flush_reports` | `edge_that_crashes_while_it_is_late_fails_no_flush_if_its_subscriber_recovers` |
+| `flush_reports` | `rewind_over_a_slow_link_of_the_origin_fails_no_flush` |

@@ -63,6 +63,8 @@ impl Publisher {
         relay: OriginId,
         state: DeliveryState,
     ) {
+        // Its origin has found this session by the track, or by its tombstone.
+        self.has_lost_records |= state == DeliveryState::Lost;
         let store = self.tracks.get_store();
         let Some(id) = store.find(path, epoch) else { return };
         let (late_relays, key) = (&mut self.deliveries.late_relays, (relay, store[id].metadata.source.id));
@@ -71,7 +73,6 @@ impl Publisher {
         } else {
             late_relays.remove(&key);
         }
-        self.has_lost_records |= state == DeliveryState::Lost;
     }
 
     /// Handles `OUTAGE`.

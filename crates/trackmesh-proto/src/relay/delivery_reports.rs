@@ -12,13 +12,21 @@ use crate::budget::Work;
 use crate::context::Context;
 use crate::limits::MAX_QUERY_HOPS;
 use crate::node::Node;
+use crate::routing::Router;
 use crate::slot::Slot;
 use crate::store::{Track, TrackId};
 use crate::wire::{DeliveryState, Query, QueryBody, SessionMessage};
-use crate::{CloseReason, Epoch, PeerKind, Scope, SessionId, Timestamp};
+use crate::{CloseReason, Epoch, Path, PeerKind, Scope, SessionId, Timestamp};
+
+/// Bounds the expired tracks that subscribers have reported, and that have yet to be passed on.
+const MAX_EXPIRED_TRACKS: usize = 4096;
+/// Bounds the reports of those that follow one heartbeat.
+const MAX_EXPIRY_REPORTS: usize = 128;
 
 #[derive(Debug, Default)]
 pub(super) struct DeliveryReports {
+    /// The tracks that some subscriber has missed in a break, and that this relay may never have known.
+    expired_tracks: BTreeSet<(Epoch, Path)>,
     /// For each subscriber, its first recent gap that may be that of a rewind, and one such track of each source.
     join_losses: BTreeMap<Slot, (Timestamp, BTreeMap<u64, TrackKey>)>,
     /// The subscribers that have recently returned from a break.
@@ -130,6 +138,20 @@ impl DeliveryReports {
         }
     }
 
+    /// Sends `lost_at_join` for some of the expired tracks, toward each origin that may have their tombstones.
+    pub fn send_expiry_reports(&mut self, context: &mut Context, supply: &Supply, router: &Router) {
+        for (epoch, path) in std::iter::from_fn(|| self.expired_tracks.pop_first()).take(MAX_EXPIRY_REPORTS) {
+            for origin in router.find_origins(&path) {
+                context.budget.spend(Work::Visit, 1);
+                let (relay, state) = (supply.local_origin, DeliveryState::LostAtJoin);
+                let body = QueryBody::Delivery { path: path.clone(), epoch, relay, state };
+                if let Some(slot) = supply.find_upstream_slot(origin.into()) {
+                    context.try_send_message(slot, Query::new(0, origin.into(), body).into());
+                }
+            }
+        }
+    }
+
     /// Sends each `DELIVERY` that is new, or due for a repetition.
     pub fn send_reports(&mut self, context: &mut Context, forwarder: &Forwarder) {
         let (now, retention, supply) = (context.now, context.timers.retention, forwarder.get_supply());
@@ -191,6 +213,15 @@ impl Relay {
                     );
                 }
             }
+            (QueryBody::Delivery { path, epoch, .. }, PeerKind::Subscriber) => {
+                let interest = self.forwarder.get_fan_out()[session.into()].get_state().get_interest();
+                let expired_tracks = &mut self.delivery_reports.expired_tracks;
+                if expired_tracks.len() < MAX_EXPIRED_TRACKS
+                    && interest.iter().any(|(scope, prefixes)| scope.has_records() && prefixes.covers(path))
+                {
+                    expired_tracks.insert((*epoch, path.clone()));
+                }
+            }
             (_, PeerKind::Relay) => {
                 if let QueryBody::Delivery { state: state @ DeliveryState::LostAtJoin, .. } = &mut query.body
                 {
@@ -200,6 +231,7 @@ impl Relay {
                     }
                 }
                 if let Some(slot) = route_report(self.forwarder.get_supply(), &query)
+                    .or_else(|| self.find_publisher_of_expired_track(node, &query))
                     && query.return_path.len() < MAX_QUERY_HOPS
                 {
                     query.return_path.push(session);
@@ -209,6 +241,15 @@ impl Relay {
             _ => return Err(CloseReason::unexpected_message("a query")),
         }
         Ok(())
+    }
+
+    /// Returns the publisher of the local tombstone for which `query` reports a loss, if it is still connected.
+    fn find_publisher_of_expired_track(&self, node: &Node, query: &Query) -> Option<Slot> {
+        let QueryBody::Delivery { path, epoch, state: DeliveryState::Lost, .. } = &query.body else {
+            return None;
+        };
+        let session = self.origin_tracks.tombstones.find_publisher(path, *epoch)?;
+        node.find_slot(session).filter(|_| query.scope == self.origin.into())
     }
 }
 

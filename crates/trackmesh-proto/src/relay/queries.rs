@@ -91,6 +91,17 @@ fn is_in_extended_cache(context: &Context, track: &Track, target: SeekTarget) ->
         }
 }
 
+/// Returns whether `target` is in a part of `track` that its publisher has sent only to a previous origin.
+fn precedes_received_records(context: &mut Context, track: &Track, target: SeekTarget) -> bool {
+    let is_future_group = matches!(target, SeekTarget::Group(group) if group > track.join.group);
+    track.eviction.is_none()
+        && !is_future_group
+        && matches!(
+            track.answer_seek(context, target),
+            QueryBody::Position { start, is_retained: false, .. } if start.seq > Seq::ZERO
+        )
+}
+
 /// Answers from the cache. `end_seq` is 0 if `track` has not ended, and has had no record since the time of `target`.
 fn answer_cached_seek(context: &mut Context, track: &Track, target: SeekTarget) -> QueryBody {
     let mut answer = track.answer_seek(context, target);
@@ -153,6 +164,12 @@ impl Relay {
                     Some(route) => !context.has_query_capacity(route.slot, &query),
                     // A probe asks whether the publisher is alive.
                     None if *target == SeekTarget::Age(Duration::ZERO) => true,
+                    // A previous origin offers its part only after the grace period, unless the publisher returns.
+                    None if supply.local_tracks.get_state(id) == LocalState::Interrupted
+                        && precedes_received_records(context, &supply.store[id], *target) =>
+                    {
+                        true
+                    }
                     // Between two upstreams, the cache does not show what is retained.
                     None => !supply.is_local(id) && supply.local_tracks.get_state(id) == LocalState::Absent,
                 };
@@ -334,7 +351,12 @@ impl Relay {
                 && supply.fan_in[slot].may_publish_epoch(path, *epoch)
                 && !self.config.denied_prefixes.covers(path)
                 && supply.store.find(path, *epoch).is_none_or(|id| !supply.is_local(id))
-                && self.origin_tracks.tombstones.import(context, &mut self.router, entry.clone())
+                && self.origin_tracks.tombstones.import(
+                    context,
+                    &mut self.router,
+                    entry.clone(),
+                    node.sessions[slot].id,
+                )
             {
                 self.recalls.handle_new_tombstones(context, self.origin);
             }

@@ -50,7 +50,7 @@ pub(super) struct Relay {
     pub forwarder: Forwarder,
     pub origin_tracks: OriginTracks,
     pub recalls: Recalls,
-    delivery_reports: DeliveryReports,
+    pub delivery_reports: DeliveryReports,
     pub balancer: Balancer,
     pub seek_allowances: BTreeMap<SessionId, SeekAllowance>,
     pub partial_seeks: super::partial_seeks::PartialSeeks,
@@ -187,6 +187,9 @@ impl Relay {
             }
             ForwarderEvent::TrackChanged(id) => {
                 self.denials.lifts.handle_track_changed(context, &mut self.forwarder, id);
+                let publisher =
+                    self.forwarder.get_supply().find_publisher(id).and_then(|slot| node.sessions.get(slot));
+                publisher.inspect(|session| self.origin_tracks.set_publisher(id, session.id));
                 if self.origin_tracks.update_track(context, &mut self.forwarder, &mut self.router, id) {
                     self.apply_routing_events(node);
                 }
@@ -418,6 +421,11 @@ impl Role for Relay {
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.report_health(node);
         self.delivery_reports.send_reports(&mut node.context, &self.forwarder);
+        self.delivery_reports.send_expiry_reports(
+            &mut node.context,
+            self.forwarder.get_supply(),
+            &self.router,
+        );
         if let Some(isolated_at) = self.isolated_at.filter(|_| !self.is_standalone())
             && !self.origin_tracks.leaves.have_all_leaves_stopped()
         {

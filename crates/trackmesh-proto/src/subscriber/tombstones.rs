@@ -39,6 +39,8 @@ struct Entry {
     /// Identifies the coverage of the path to which `progress` belongs.
     covered_since: Option<Timestamp>,
     progress: Progress,
+    /// Whether an origin's tombstone has shown that the track had ended.
+    is_end_known: bool,
 }
 
 impl Tombstones {
@@ -52,9 +54,10 @@ impl Tombstones {
         start: Option<EpochStart>,
     ) {
         let now = context.now;
-        if let Some(Entry { created_at, .. }) =
-            self.by_track.insert((epoch, path.clone()), Entry { created_at: now, covered_since, progress })
-        {
+        if let Some(Entry { created_at, .. }) = self.by_track.insert(
+            (epoch, path.clone()),
+            Entry { created_at: now, covered_since, progress, is_end_known: false },
+        ) {
             self.by_age.remove(&(created_at, epoch, path.clone()));
         }
         self.by_age.insert((now, epoch, path.clone()));
@@ -96,6 +99,15 @@ impl Tombstones {
     /// Returns whether the application has had an event for the track.
     pub fn is_reported(&self, path: &Path, epoch: Epoch) -> bool {
         self.by_track.get(&(epoch, path.clone())).is_some_and(|entry| !entry.progress.is_unreported())
+    }
+
+    /// Records that a track has ended and expired. Returns true once, if it was lost within the coverage from `covered_since`.
+    pub fn observe_expiry(&mut self, path: &Path, epoch: Epoch, covered_since: Option<Timestamp>) -> bool {
+        self.by_track.get_mut(&(epoch, path.clone())).is_some_and(|entry| {
+            !std::mem::replace(&mut entry.is_end_known, true)
+                && entry.covered_since == covered_since
+                && matches!(entry.progress, Progress::Lost(_))
+        })
     }
 
     /// Returns whether a track that ended at `end_time` may have had a tombstone that is now dropped.

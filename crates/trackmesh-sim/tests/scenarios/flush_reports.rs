@@ -388,3 +388,121 @@ fn unanswered_outage_is_a_loss_only_at_a_fallback_that_can_answer() {
         assert_eq!(core.has_lost_records(), reports_drains);
     }
 }
+
+/// Returns a chain's relays and clients. Another edge of its origin has a subscriber too, so no outage is reported.
+fn start_chain_beside_viewer(simulation: &mut Simulation) -> Result<([NodeId; 4], [NodeId; 2], TrackId)> {
+    let (relays, clients, track) = start_chain::<4>(simulation)?;
+    let edge = simulation.world.add_relay("other");
+    simulation.world.add_link(edge, relays[0], LinkConfig::default());
+    add_viewer(simulation, edge, "/league");
+    simulation.run_for(seconds(3))?;
+    Ok((relays, clients, track))
+}
+
+#[test]
+fn track_that_expires_in_an_outage_fails_a_later_flush_although_others_received_it() {
+    let cases = iproduct!(FAULTS, [1, 2, 3], [false, true], [7, 25]);
+    run_cases(cases, |simulation, &(fault, relay_index, is_clip, outage_seconds)| {
+        let (relays, [publisher, subscriber], mut track) = start_chain_beside_viewer(simulation)?;
+        if is_clip {
+            simulation.end_track(track);
+            simulation.run_for(seconds(1))?;
+        }
+        let ends = [relays[relay_index - 1], relays[relay_index]];
+        fault.inject(&mut simulation.world, ends);
+        simulation.run_for(seconds(1))?;
+        if is_clip {
+            track = simulation.publish_track(publisher, "/league/match-17/replay", TrackPattern::VIDEO);
+        }
+        simulation.run_for(seconds(1))?;
+        simulation.end_track(track);
+        simulation.run_for(seconds(outage_seconds - 2))?;
+        fault.repair(&mut simulation.world, ends);
+        simulation.run_for(RETENTION)?;
+        let is_flushed = flush_and_exit(simulation, publisher).is_ok();
+        let is_complete = Reception::new(simulation, subscriber, track)?.check_complete().is_ok();
+        ensure!(
+            [is_flushed, is_complete] == [outage_seconds < 10; 2],
+            "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}"
+        );
+        Ok(())
+    });
+}
+
+/// The later outage loses nothing, but makes the subscriber get the tombstones again.
+#[test]
+fn track_that_expires_in_the_break_of_a_subscriber_fails_no_flush() {
+    run_cases(iproduct!(FAULTS, [1, 3], [false, true]), |simulation, &(fault, relay_index, is_clip)| {
+        let (relays, [publisher, subscriber], mut track) = start_chain_beside_viewer(simulation)?;
+        Break::Silent.inject(&mut simulation.world, [relays[3], subscriber]);
+        simulation.run_for(seconds(1))?;
+        if is_clip {
+            simulation.end_track(track);
+            track = simulation.publish_track(publisher, "/league/match-17/replay", TrackPattern::VIDEO);
+        }
+        simulation.run_for(seconds(1))?;
+        simulation.end_track(track);
+        simulation.run_for(seconds(25))?;
+        Break::Silent.repair(&mut simulation.world, [relays[3], subscriber]);
+        simulation.run_for(RETENTION)?;
+        let ends = [relays[relay_index - 1], relays[relay_index]];
+        fault.inject(&mut simulation.world, ends);
+        simulation.run_for(seconds(15))?;
+        fault.repair(&mut simulation.world, ends);
+        simulation.run_for(RETENTION)?;
+        ensure!(Reception::new(simulation, subscriber, track)?.check_complete().is_err(), "nothing is lost");
+        flush_and_exit(simulation, publisher).map(drop)
+    });
+}
+
+/// No rule can give both runs the right result, so the rest of bug 112 has no fix.
+#[test]
+fn publisher_reads_the_same_bytes_whether_a_silent_edge_has_a_subscriber_or_has_stopped() -> Result<()> {
+    let run_case = |has_subscriber: bool| -> Result<_> {
+        let simulation = &mut Simulation::new(1);
+        let (relays, [publisher, subscriber], track) = start_chain_beside_viewer(simulation)?;
+        Break::Silent.inject(&mut simulation.world, [relays[2], relays[3]]);
+        if !has_subscriber {
+            [subscriber, relays[3]].into_iter().for_each(|node| simulation.world.power_off_node(node));
+        }
+        simulation.run_for(seconds(1))?;
+        simulation.end_track(track);
+        simulation.world.flush_publisher(publisher, FLUSH_TIMEOUT);
+        simulation.run_for(RETENTION - millis(1))?;
+        Ok([publisher, relays[0], relays[1], relays[2]].map(|node| {
+            let counters = simulation.world.get_metrics(node).counters;
+            ["control_bytes_received", "payload_bytes_received"].map(|name| counters[name])
+        }))
+    };
+    assert_eq!(run_case(true)?, run_case(false)?);
+    Ok(())
+}
+
+// Bug 826 is open: its subscriber may or may not have fetched the rest elsewhere.
+#[test]
+#[should_panic(expected = "`is_flushed` is false, `is_complete` is true")]
+fn edge_that_crashes_while_it_is_late_fails_no_flush_if_its_subscriber_recovers() {
+    run_cases([millis(8_800)], |simulation, &crash_delay| {
+        let [origin, hub, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+        let publisher = simulation.world.add_publisher("publisher", &[origin]);
+        let subscriber = simulation.world.add_subscriber("subscriber", &[edge, hub]);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.world.cut_link(hub, subscriber);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        simulation.oracle.conditions.allows_loss = true;
+        simulation.world.update_link(hub, edge, |link| link.bytes_per_second = Some(500_000));
+        let pattern = TrackPattern { max_frame_count: 1, keyframe_bytes: 6_500_000, ..TrackPattern::VIDEO };
+        let track = simulation.publish_track(publisher, CAMERA, pattern);
+        simulation.end_track(track);
+        simulation.world.flush_publisher(publisher, FLUSH_TIMEOUT);
+        simulation.run_for(crash_delay)?;
+        simulation.world.crash_node(edge);
+        simulation.world.heal_link(hub, subscriber);
+        simulation.run_for(2 * RETENTION)?;
+        let is_flushed = check_flushed(simulation).is_ok();
+        let is_complete = Reception::new(simulation, subscriber, track)?.check_complete().is_ok();
+        ensure!(is_flushed == is_complete, "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}");
+        Ok(())
+    });
+}

@@ -382,3 +382,44 @@ fn outage_of_the_only_origin_late_in_a_flush_fails_it_only_after_one_retention()
         Ok(())
     });
 }
+
+// Bug 826 is open: a subscriber may have been cut off until the crash.
+#[test]
+#[should_panic(expected = "the flush did not succeed")]
+fn long_outage_of_the_only_origin_fails_no_flush_whose_frames_were_delivered() {
+    run_cases([seconds(12)], |simulation, &outage| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(15))?;
+        simulation.end_track(track);
+        simulation.world.flush_publisher(chain.publisher, 3 * RETENTION);
+        simulation.run_for(seconds(6))?;
+        Reception::new(simulation, chain.subscriber, track)?.check_complete()?;
+        simulation.world.crash_node(chain.relays[0]);
+        simulation.run_for(outage)?;
+        simulation.world.restart_node(chain.relays[0]);
+        wait_for_exit(simulation, chain.publisher, RETENTION)?;
+        check_flushed(simulation)
+    });
+}
+
+// Bug 826 is open: a publisher knows the start of an outage only to within a heartbeat, and its end only after a delay.
+#[test]
+#[should_panic(expected = "`is_flushed` is false, `is_complete` is true")]
+fn outage_that_ends_just_before_frames_expire_fails_no_flush() {
+    run_cases((12_000..16_000).step_by(200), |simulation, &outage_ms| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(3))?;
+        simulation.world.crash_node(chain.relays[1]);
+        simulation.run_for(millis(outage_ms))?;
+        simulation.world.restart_node(chain.relays[1]);
+        simulation.run_for(RETENTION)?;
+        simulation.end_track(track);
+        let is_flushed = flush_and_exit(simulation, chain.publisher).is_ok();
+        let is_complete = Reception::new(simulation, chain.subscriber, track)?.check_complete().is_ok();
+        ensure!(is_flushed || !is_complete, "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}");
+        Ok(())
+    });
+}

@@ -1,6 +1,6 @@
 //! After a publisher's move and crash, each of its origins has only a part of a track (D10).
 
-use trackmesh_proto::Event;
+use trackmesh_proto::{ClientConfig, Event};
 
 use crate::common::*;
 use crate::fixtures::*;
@@ -95,6 +95,29 @@ fn fetch_finds_a_group_at_either_origin() {
         });
         let results = results.collect_vec();
         ensure!(results == [Ok(10)], "`results` is {results:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn rewind_starts_at_the_oldest_group_of_either_origin() {
+    let cases = iproduct!(LOCATIONS, DELAYS_MS, ["/cup", "/league"]);
+    run_cases(cases, |simulation, &(location, delays_ms, prefix)| {
+        let ([relay, _, publisher], _) = move_publisher(simulation, (location, delays_ms), 10, prefix)?;
+        let world = &mut simulation.world;
+        world.crash_node(publisher);
+        world.run_for(millis(300));
+        let config = ClientConfig { name: "replay".into(), rewind: seconds(9), ..ClientConfig::default() };
+        let replay = world.add_node(NodeConfig::Subscriber(config));
+        world.add_link(replay, relay, LinkConfig::default());
+        request_interest(world, replay, &["/league"]);
+        let observations = collect_observations(world, seconds(5));
+        let groups = observations.iter().filter_map(|(node, observation)| match observation {
+            Observation::Subscriber(Event::Frame(frame)) if *node == replay => Some(frame.group),
+            _ => None,
+        });
+        let groups = groups.dedup().collect_vec();
+        ensure!(groups == Vec::from_iter(0..18), "`groups` is {groups:?}");
         Ok(())
     });
 }

@@ -155,3 +155,42 @@ fn returning_viewer_recovers_beside_a_live_viewer_of_the_same_link() {
         [chain.subscriber, viewer].into_iter().try_for_each(|node| check_no_gap(simulation, node))
     });
 }
+
+/// The live stream of a reader that has begun with a rewind is useless to it until its later fetches have arrived.
+#[test]
+fn lone_rewinder_keeps_the_precedence_of_its_later_fetches() {
+    let durations = run_cases([false, true], |simulation, &begins_with_rewind| {
+        let (world, timers) = (&mut simulation.world, Timers::default().with_cache_duration(seconds(60)));
+        let origin =
+            world.add_node(NodeConfig::Relay(RelayConfig { timers, ..RelayConfig::new("origin".parse()?) }));
+        let publisher = world.add_publisher("encoder", &[origin]);
+        let link = LinkConfig { bytes_per_second: Some(200_000), ..LinkConfig::default() };
+        let reader = add_linked_subscriber(world, origin, link, None);
+        let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+        let request_groups = |world: &mut World, groups| {
+            let path = parse_path(&format_track_path("/league", 0));
+            world.update_subscriber(reader, |core, now| core.request_groups(now, path, track.epoch(), groups))
+        };
+        let (mut fetch_id, mut requested_at) = (None, world.now());
+        for index in 0..1_500 {
+            world.update_publisher(publisher, |core, now| {
+                core.write_frame(now, track, index % 5 == 0, &[0; 6_000])
+            })?;
+            match index {
+                750 => _ = request_interest(world, reader, &["/league"]),
+                760 if begins_with_rewind => _ = request_groups(world, 0..1),
+                925 => (fetch_id, requested_at) = (Some(request_groups(world, 10..35)), world.now()),
+                _ => {}
+            }
+            let has_answer = collect_observations(world, millis(40)).iter().any(|(_, observation)| {
+                matches!(observation, Observation::Subscriber(Event::Fetched { fetch_id: id, result: Ok(_), .. })
+                    if Some(*id) == fetch_id)
+            });
+            if has_answer {
+                return Ok(world.now().duration_since(requested_at));
+            }
+        }
+        anyhow::bail!("the fetch has no answer")
+    });
+    assert!(durations[1] < durations[0] * 3 / 4, "`durations` is {durations:?}");
+}

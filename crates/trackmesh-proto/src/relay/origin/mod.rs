@@ -21,6 +21,7 @@ use self::tombstones::Tombstones;
 use crate::CloseCode;
 use crate::Prefix;
 use crate::Seq;
+use crate::SessionId;
 use crate::context::Context;
 use crate::relay::demand::Change;
 use crate::relay::forwarder::Forwarder;
@@ -36,6 +37,8 @@ use crate::wire::Tombstone;
 pub(super) struct OriginTracks {
     /// For each track: whether the router counts it as a local track.
     is_claimed: TrackColumn<bool>,
+    /// For each claimed track: the latest session on which its publisher has announced it.
+    publishers: TrackColumn<Option<SessionId>>,
     local_watch: LocalWatch,
     pub holds: Holds,
     pub confirmations: Confirmations,
@@ -69,6 +72,10 @@ impl OriginTracks {
             .for_each(|id| self.holds.finish_listing(context, id));
     }
 
+    pub fn set_publisher(&mut self, id: TrackId, session: SessionId) {
+        self.publishers[id] = Some(session);
+    }
+
     /// Follows a change to a track. Returns whether it changed the router.
     pub fn update_track(
         &mut self,
@@ -91,7 +98,12 @@ impl OriginTracks {
             } else if (supply.is_available(id) && !has_expired) || track.known_end == Seq::ZERO {
                 router.remove_local_track(context.now, &path);
             } else {
-                self.tombstones.insert(context, router, Tombstone::from_track(context.now, track));
+                self.tombstones.insert(
+                    context,
+                    router,
+                    Tombstone::from_track(context.now, track),
+                    self.publishers[id],
+                );
             }
             self.local_watch.count_local_track(
                 context,

@@ -1,23 +1,26 @@
 //! An origin's tombstones, each of which keeps the claim of its track (D12).
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use crate::context::Context;
 use crate::routing::Router;
 use crate::tombstone_log::{Entry, TombstoneLog};
 use crate::wire::Tombstone;
-use crate::{Epoch, Path, Prefix, Timestamp};
+use crate::{Epoch, Path, Prefix, SessionId, Timestamp};
+
+/// For each tombstone, the latest session of its publisher.
+type Publishers = BTreeMap<(Epoch, Path), Option<SessionId>>;
 
 #[derive(Debug, Default)]
 pub(in crate::relay) struct Tombstones {
     log: TombstoneLog,
     /// A publisher lists its own tombstones again on each session. Its grant limits only their paths.
-    epochs: BTreeSet<(Epoch, Path)>,
+    publishers: Publishers,
 }
 
-fn release_entry(now: Timestamp, router: &mut Router, epochs: &mut BTreeSet<(Epoch, Path)>, entry: Entry) {
+fn release_entry(now: Timestamp, router: &mut Router, publishers: &mut Publishers, entry: Entry) {
     router.remove_local_track(now, &entry.path);
-    epochs.remove(&(entry.epoch, entry.path));
+    publishers.remove(&(entry.epoch, entry.path));
 }
 
 impl Tombstones {
@@ -25,20 +28,37 @@ impl Tombstones {
         &self.log
     }
 
+    pub fn find_publisher(&self, path: &Path, epoch: Epoch) -> Option<SessionId> {
+        *self.publishers.get(&(epoch, path.clone()))?
+    }
+
     /// The router must count the track as a local one.
-    pub(super) fn insert(&mut self, context: &mut Context, router: &mut Router, tombstone: Tombstone) {
-        self.epochs.insert((tombstone.epoch, tombstone.path.clone()));
+    pub(super) fn insert(
+        &mut self,
+        context: &mut Context,
+        router: &mut Router,
+        tombstone: Tombstone,
+        publisher: Option<SessionId>,
+    ) {
+        self.publishers.insert((tombstone.epoch, tombstone.path.clone()), publisher);
         if let Some(entry) = self.log.insert(context, tombstone) {
-            release_entry(context.now, router, &mut self.epochs, entry);
+            release_entry(context.now, router, &mut self.publishers, entry);
         }
     }
 
     /// Inserts the tombstone of a publisher. Returns false if the epoch already has one.
-    pub fn import(&mut self, context: &mut Context, router: &mut Router, tombstone: Tombstone) -> bool {
-        let is_new = !self.epochs.contains(&(tombstone.epoch, tombstone.path.clone()));
+    pub fn import(
+        &mut self,
+        context: &mut Context,
+        router: &mut Router,
+        tombstone: Tombstone,
+        publisher: SessionId,
+    ) -> bool {
+        let is_new =
+            self.publishers.insert((tombstone.epoch, tombstone.path.clone()), Some(publisher)).is_none();
         if is_new {
             router.add_local_track(context.now, &tombstone.path);
-            self.insert(context, router, tombstone);
+            self.insert(context, router, tombstone, Some(publisher));
         }
         is_new
     }
@@ -51,6 +71,6 @@ impl Tombstones {
     /// Handles [`crate::timer::Timer::Tombstones`].
     pub fn expire(&mut self, context: &mut Context, router: &mut Router) {
         let now = context.now;
-        self.log.expire(context, |entry| release_entry(now, router, &mut self.epochs, entry));
+        self.log.expire(context, |entry| release_entry(now, router, &mut self.publishers, entry));
     }
 }

@@ -24,6 +24,7 @@ use crate::subscriber::role::Consumer;
 use crate::timer::Timer;
 use crate::wire::GapRange;
 use crate::wire::RouteState;
+use crate::wire::{DeliveryState, Query, QueryBody};
 use smallvec::{SmallVec, smallvec};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -139,6 +140,15 @@ impl Feed {
             best
         } else {
             Availability::Pending
+        }
+    }
+
+    /// Tells a relay that a track has expired before it was delivered. The mesh decides whether that is its loss (D9).
+    pub fn report_expired_track(&self, context: &mut Context, path: &crate::Path, epoch: crate::Epoch) {
+        let (relay, state) = (crate::OriginId(0), DeliveryState::LostAtJoin);
+        for link in self.links.iter().filter(|link| link.is_working) {
+            let body = QueryBody::Delivery { path: path.clone(), epoch, relay, state };
+            context.try_send_query(link.slot, Query::new(0, Scope::ANY, body).into());
         }
     }
 
