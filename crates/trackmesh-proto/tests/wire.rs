@@ -242,11 +242,29 @@ fn encodes_queries() {
         ),
         (QueryBody::Padding { is_padded: false }, b"\x52\x13", b"\0"),
         (
-            QueryBody::Delivery { path: path.clone(), epoch, relay: OriginId(3), state: DeliveryState::Late },
+            QueryBody::Delivery {
+                path: path.clone(),
+                epoch,
+                relay: OriginId(3),
+                state: DeliveryState::Late,
+                break_age: None,
+            },
             b"\x6e\x26",
             b"\x02/a\x05\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x01",
         ),
         (QueryBody::Outage(Outage { age: None, ..outage.clone() }), b"\x6f\x19", b"\x02/a\x02r1\x01"),
+        (
+            QueryBody::Delivery {
+                path: path.clone(),
+                epoch,
+                relay: OriginId(3),
+                state: DeliveryState::LostAtJoin,
+                break_age: Some(AGE),
+            },
+            b"\x6e\x27",
+            b"\x02/a\x05\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x03\x64",
+        ),
+        (QueryBody::LongOutage { age: AGE }, b"\x7b\x13", b"\x64"),
         (QueryBody::Outage(outage), b"\x6f\x1a", b"\x02/a\x02r1\x01\x64"),
         (QueryBody::Absence { relay_id: "r1".into(), prefix: None }, b"\x47\x15", b"\x02r1"),
         (

@@ -399,7 +399,7 @@ impl Role for Publisher {
                     self.send_tombstones(&mut node.context, slot, cursor);
                 } else if let QueryBody::Padding { .. } = query.body {
                     self.client.handle_padding(&mut node.context, slot, &query);
-                } else if let QueryBody::Delivery { path, epoch, relay, state } = &query.body {
+                } else if let QueryBody::Delivery { path, epoch, relay, state, .. } = &query.body {
                     self.handle_delivery(node.now(), (path, *epoch), *relay, *state);
                 } else if let QueryBody::Outage(outage) = query.body {
                     self.handle_outage(node, slot, outage);

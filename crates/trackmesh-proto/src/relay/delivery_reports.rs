@@ -3,9 +3,10 @@
 //! A subscriber's own link, process and `max_lag` cause no report, so that no subscriber decides the result of a flush.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::forwarder::Forwarder;
-use super::origin::answer_outage;
+use super::origin::{OriginTracks, answer_outage};
 use super::role::Relay;
 use super::supply::Supply;
 use crate::budget::Work;
@@ -25,13 +26,32 @@ const MAX_EXPIRY_REPORTS: usize = 128;
 
 #[derive(Debug, Default)]
 pub(super) struct DeliveryReports {
-    /// The tracks that some subscriber has missed in a break, and that this relay may never have known.
-    expired_tracks: BTreeSet<(Epoch, Path)>,
+    /// The tracks that some subscriber has missed in a break, and that this relay may never have known. Each is kept once
+    /// for each [`Recall::get_start_key`].
+    expired_tracks: BTreeMap<(Epoch, Path, Option<u64>), Option<Recall>>,
     /// For each subscriber, its first recent gap that may be that of a rewind, and one such track of each source.
     join_losses: BTreeMap<Slot, (Timestamp, BTreeMap<u64, TrackKey>)>,
     /// The subscribers that have recently returned from a break.
-    recall_times: BTreeMap<Slot, Timestamp>,
+    recalls: BTreeMap<Slot, Recall>,
     by_source: BTreeMap<u64, SourceReport>,
+}
+
+/// The arrival of a subscriber's `RECALL`, and the length of its break by then.
+#[derive(Clone, Copy, Debug)]
+struct Recall {
+    time: Timestamp,
+    break_age: Duration,
+}
+
+impl Recall {
+    fn get_break_age(self, now: Timestamp) -> Duration {
+        self.break_age.saturating_add(now.duration_since(self.time))
+    }
+
+    /// Returns a number that is equal for the breaks that began in the same second.
+    fn get_start_key(self) -> u64 {
+        (self.time.as_millis() / 1000).wrapping_sub(self.break_age.as_secs())
+    }
 }
 
 /// The epoch tells a track from a later one with its id.
@@ -104,13 +124,13 @@ impl DeliveryReports {
     }
 
     /// Follows a `RECALL`, which a subscriber sends after a break and may precede or follow its fetches.
-    pub fn handle_recall(&mut self, now: Timestamp, slot: Slot) {
-        self.recall_times.insert(slot, now);
+    pub fn handle_recall(&mut self, now: Timestamp, slot: Slot, break_age: Duration) {
+        self.recalls.insert(slot, Recall { time: now, break_age });
     }
 
     pub fn remove_session(&mut self, slot: Slot) {
         self.join_losses.remove(&slot);
-        self.recall_times.remove(&slot);
+        self.recalls.remove(&slot);
     }
 
     /// Follows the sweep of an ended track that this relay lacks records of.
@@ -140,11 +160,14 @@ impl DeliveryReports {
 
     /// Sends `lost_at_join` for some of the expired tracks, toward each origin that may have their tombstones.
     pub fn send_expiry_reports(&mut self, context: &mut Context, supply: &Supply, router: &Router) {
-        for (epoch, path) in std::iter::from_fn(|| self.expired_tracks.pop_first()).take(MAX_EXPIRY_REPORTS) {
+        for ((epoch, path, _), recall) in
+            std::iter::from_fn(|| self.expired_tracks.pop_first()).take(MAX_EXPIRY_REPORTS)
+        {
             for origin in router.find_origins(&path) {
                 context.budget.spend(Work::Visit, 1);
                 let (relay, state) = (supply.local_origin, DeliveryState::LostAtJoin);
-                let body = QueryBody::Delivery { path: path.clone(), epoch, relay, state };
+                let break_age = recall.map(|recall| recall.get_break_age(context.now));
+                let body = QueryBody::Delivery { path: path.clone(), epoch, relay, state, break_age };
                 if let Some(slot) = supply.find_upstream_slot(origin.into()) {
                     context.try_send_message(slot, Query::new(0, origin.into(), body).into());
                 }
@@ -158,14 +181,25 @@ impl DeliveryReports {
         let find_track = |(id, epoch): TrackKey| supply.store.get(id).filter(|track| track.epoch == epoch);
         let mut lost_tracks = BTreeMap::new();
         self.join_losses.retain(|slot, (time, tracks)| {
-            if self.recall_times.contains_key(slot) {
-                lost_tracks.append(tracks);
+            if let Some(&recall) = self.recalls.get(slot) {
+                let tracks = std::mem::take(tracks).into_iter();
+                lost_tracks.extend(
+                    tracks.map(|(source_id, key)| ((source_id, recall.get_start_key()), (key, recall))),
+                );
             }
             now < *time + retention
         });
-        self.recall_times.retain(|_, time| now < *time + retention);
-        for track in lost_tracks.into_values().filter_map(find_track) {
-            send_report(context, supply, track, DeliveryState::LostAtJoin);
+        self.recalls.retain(|_, recall| now < recall.time + retention);
+        for (key, recall) in lost_tracks.into_values() {
+            if let Some(track) = find_track(key) {
+                send_report(
+                    context,
+                    supply,
+                    track,
+                    DeliveryState::LostAtJoin,
+                    Some(recall.get_break_age(now)),
+                );
+            }
         }
         self.by_source.retain(|_, report| {
             while let Some(&(_, key)) = report.late_tracks.first()
@@ -184,7 +218,7 @@ impl DeliveryReports {
             }
             if let Some(track) = find_track(report.track).filter(|_| now >= report.next_report_at) {
                 report.next_report_at = now + retention / 4;
-                send_report(context, supply, track, report.state);
+                send_report(context, supply, track, report.state, None);
             }
             report.state == DeliveryState::Late || now < report.changed_at + retention
         });
@@ -192,7 +226,7 @@ impl DeliveryReports {
 }
 
 impl Relay {
-    /// Handles `DELIVERY` and `OUTAGE`.
+    /// Handles `DELIVERY`, `OUTAGE` and `LONG_OUTAGE`.
     pub(super) fn handle_report(
         &mut self,
         node: &mut Node,
@@ -215,18 +249,35 @@ impl Relay {
             }
             (QueryBody::Delivery { path, epoch, .. }, PeerKind::Subscriber) => {
                 let interest = self.forwarder.get_fan_out()[session.into()].get_state().get_interest();
-                let expired_tracks = &mut self.delivery_reports.expired_tracks;
+                let DeliveryReports { expired_tracks, recalls, .. } = &mut self.delivery_reports;
                 if expired_tracks.len() < MAX_EXPIRED_TRACKS
                     && interest.iter().any(|(scope, prefixes)| scope.has_records() && prefixes.covers(path))
                 {
-                    expired_tracks.insert((*epoch, path.clone()));
+                    let recall = recalls.get(&session.into()).copied();
+                    expired_tracks.insert((*epoch, path.clone(), recall.map(Recall::get_start_key)), recall);
+                }
+            }
+            (QueryBody::LongOutage { .. }, PeerKind::Relay) => {
+                if query.return_path.len() < MAX_QUERY_HOPS {
+                    query.return_path.push(session);
+                    self.origin_tracks.long_outages.route_report(
+                        &mut node.context,
+                        self.forwarder.get_supply(),
+                        *query,
+                    );
                 }
             }
             (_, PeerKind::Relay) => {
-                if let QueryBody::Delivery { state: state @ DeliveryState::LostAtJoin, .. } = &mut query.body
+                let is_origin = query.scope == self.origin.into();
+                if let QueryBody::Delivery { state: state @ DeliveryState::LostAtJoin, break_age, .. } =
+                    &mut query.body
                 {
                     let link = &node.sessions[Slot::from(session)];
-                    if self.origin_tracks.lost_interest.follows_long_outage(&node.context, link) {
+                    let OriginTracks { lost_interest, long_outages, .. } = &self.origin_tracks;
+                    if lost_interest.follows_long_outage(&node.context, link)
+                        || (is_origin
+                            && break_age.is_some_and(|age| long_outages.explains_break(&node.context, age)))
+                    {
                         *state = DeliveryState::Lost;
                     }
                 }
@@ -253,10 +304,17 @@ impl Relay {
     }
 }
 
-fn send_report(context: &mut Context, supply: &Supply, track: &Track, state: DeliveryState) {
+fn send_report(
+    context: &mut Context,
+    supply: &Supply,
+    track: &Track,
+    state: DeliveryState,
+    break_age: Option<Duration>,
+) {
     for origin in track.origins.iter() {
         let (path, epoch, relay) = (track.path.clone(), track.epoch, supply.local_origin);
-        let query = Query::new(0, Scope::from(*origin), QueryBody::Delivery { path, epoch, relay, state });
+        let query =
+            Query::new(0, Scope::from(*origin), QueryBody::Delivery { path, epoch, relay, state, break_age });
         if let Some(slot) = route_report(supply, &query) {
             context.try_send_message(slot, query.into());
         }

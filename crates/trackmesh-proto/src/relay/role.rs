@@ -318,13 +318,16 @@ impl Role for Relay {
                 self.forwarder.handle_lag(&mut node.context, id.into(), scope, delay)
             }
             (SessionMessage::Query(query), _)
-                if matches!(query.body, QueryBody::Delivery { .. } | QueryBody::Outage(_)) =>
+                if matches!(
+                    query.body,
+                    QueryBody::Delivery { .. } | QueryBody::Outage(_) | QueryBody::LongOutage { .. }
+                ) =>
             {
                 return self.handle_report(node, id, query);
             }
             (SessionMessage::Query(query), is_neighbour) => {
-                if !is_neighbour && matches!(query.body, QueryBody::Recall { .. }) {
-                    self.delivery_reports.handle_recall(now, id.into());
+                if !is_neighbour && let QueryBody::Recall { max_age, .. } = query.body {
+                    self.delivery_reports.handle_recall(now, id.into(), max_age);
                 }
                 return self.handle_query(node, id, query);
             }
@@ -420,6 +423,7 @@ impl Role for Relay {
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.report_health(node);
+        self.origin_tracks.long_outages.send_reports(node, self.forwarder.get_supply());
         self.delivery_reports.send_reports(&mut node.context, &self.forwarder);
         self.delivery_reports.send_expiry_reports(
             &mut node.context,

@@ -72,6 +72,7 @@ pub(super) enum MessageType {
     Leaf = 0x6c,
     Delivery = 0x6e,
     Outage = 0x6f,
+    LongOutage = 0x7b,
     History = 0x73,
     Limits = 0x70,
     Certificate = 0x71,

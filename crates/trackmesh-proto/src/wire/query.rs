@@ -38,7 +38,10 @@ pub enum QueryBody {
     /// `throughput` is the lowest on its path, in bytes per second, or 0 if unknown. It is encoded in place of `query_id`.
     Overload { source_id: u64, relay: OriginId, throughput: u64 },
     /// Tells a publisher whether the mesh has supplied the subscribers of `relay` with the source of this track (D9).
-    Delivery { path: Path, epoch: Epoch, relay: OriginId, state: DeliveryState },
+    /// With `LostAtJoin`, `break_age` is the time since the subscriber's break began.
+    Delivery { path: Path, epoch: Epoch, relay: OriginId, state: DeliveryState, break_age: Option<Duration> },
+    /// Tells an origin that a relay which requested its records was lost `age` ago, and has not returned (D9).
+    LongOutage { age: Duration },
     /// Tells an origin, and then its publisher, of subscribers that are cut off. A publisher asks with it whether they still are (D9).
     Outage(Outage),
     /// Asks the origin for `Padding`, to measure the path (R9, L8).
@@ -179,11 +182,16 @@ impl Query {
                 body.write_u64(relay.0);
                 MessageType::Overload
             }
-            QueryBody::Delivery { path, epoch, relay, state } => {
+            QueryBody::Delivery { path, epoch, relay, state, break_age } => {
                 write_track(body, path, *epoch);
                 body.write_u64(relay.0);
                 body.push(*state as u8);
+                break_age.iter().for_each(|age| body.write_duration(*age));
                 MessageType::Delivery
+            }
+            QueryBody::LongOutage { age } => {
+                body.write_duration(*age);
+                MessageType::LongOutage
             }
             QueryBody::Outage(Outage { prefix, relay_id, is_isolation, age }) => {
                 body.write_text(prefix.as_str());
@@ -272,7 +280,9 @@ impl Query {
                     reader.read_bounded("state", DeliveryState::LostAtJoin as u64)? as u8,
                 )
                 .expect("`state` is bounded"),
+                break_age: (!reader.is_empty()).then(|| reader.read_duration("break_age")).transpose()?,
             },
+            MessageType::LongOutage => QueryBody::LongOutage { age: reader.read_duration("age")? },
             MessageType::Outage => QueryBody::Outage(Outage {
                 prefix: reader.read_path()?,
                 relay_id: reader.read_text("relay id length", MAX_RELAY_ID_BYTES)?.into(),

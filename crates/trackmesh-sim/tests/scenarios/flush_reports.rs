@@ -506,3 +506,115 @@ fn edge_that_crashes_while_it_is_late_fails_no_flush_if_its_subscriber_recovers(
         Ok(())
     });
 }
+
+/// Why the subscriber of an edge that was down returns over a link that has not seen that outage.
+#[derive(Clone, Copy, Debug)]
+enum Return {
+    OtherHub,
+    RestartedHub,
+    Fallback,
+    /// The edge runs for a second in the outage, without its subscriber.
+    SecondOutage,
+}
+
+#[test]
+fn subscriber_that_returns_to_a_loss_on_another_path_fails_the_flush() {
+    let kinds = [Return::OtherHub, Return::RestartedHub, Return::Fallback, Return::SecondOutage];
+    let cases = iproduct!(kinds, [Fault::Crash, Fault::PowerLoss], [false, true], [6, 24]);
+    run_cases(cases, |simulation, &(kind, fault, has_ended, outage_seconds)| {
+        let world = &mut simulation.world;
+        let [other_edge, origin, transit, hub, edge] = add_chain(world, LinkConfig::with_delay(millis(10)));
+        let fallback = world.add_relay("fallback");
+        world.add_link(fallback, transit, LinkConfig::default());
+        world.crash_node(fallback);
+        world.add_link(edge, other_edge, LinkConfig::default());
+        world.cut_link(edge, other_edge);
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let subscriber = world.add_subscriber("subscriber", &[edge, fallback]);
+        simulation.set_interest(subscriber, &["/league"]);
+        add_viewer(simulation, transit, "/league");
+        let second_edge = simulation.world.add_relay("second-edge");
+        simulation.world.add_link(second_edge, hub, LinkConfig::default());
+        add_viewer(simulation, second_edge, "/league");
+        simulation.begin_faults();
+        simulation.oracle.conditions.allows_loss = true;
+        simulation.run_for(seconds(8))?;
+        let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(6))?;
+        fault.inject(&mut simulation.world, [hub, edge]);
+        simulation.run_for(seconds(1))?;
+        if has_ended {
+            simulation.end_track(track);
+        }
+        simulation.run_for(seconds(outage_seconds / 2 - 1))?;
+        match kind {
+            Return::OtherHub => {
+                simulation.world.cut_link(hub, edge);
+                simulation.world.heal_link(edge, other_edge);
+            }
+            Return::RestartedHub => simulation.world.restart_node(hub),
+            Return::Fallback => {}
+            Return::SecondOutage => {
+                simulation.world.cut_link(edge, subscriber);
+                simulation.world.restart_node(edge);
+                simulation.run_for(seconds(1))?;
+                simulation.world.crash_node(edge);
+                simulation.world.heal_link(edge, subscriber);
+            }
+        }
+        simulation.run_for(seconds(outage_seconds / 2 - 1))?;
+        simulation.world.restart_node(if let Return::Fallback = kind { fallback } else { edge });
+        simulation.run_for(RETENTION)?;
+        if !has_ended {
+            simulation.end_track(track);
+        }
+        let is_flushed = flush_and_exit(simulation, publisher).is_ok();
+        let is_complete = Reception::new(simulation, subscriber, track)?.check_complete().is_ok();
+        ensure!(
+            [is_flushed, is_complete] == [outage_seconds < 10; 2],
+            "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn break_of_a_subscriber_during_the_outage_of_another_edge_fails_no_flush() {
+    run_cases(iproduct!(BREAKS, [5, 15]), |simulation, &(kind, delay_seconds)| {
+        let (relays, [publisher, subscriber], track) = start_chain::<3>(simulation)?;
+        let other_edge = simulation.world.add_relay("other");
+        simulation.world.add_link(other_edge, relays[1], LinkConfig::default());
+        let other_viewer = add_viewer(simulation, other_edge, "/league");
+        add_viewer(simulation, relays[2], "/league");
+        simulation.run_for(seconds(5))?;
+        [other_edge, other_viewer].into_iter().for_each(|node| simulation.world.power_off_node(node));
+        simulation.run_for(seconds(delay_seconds))?;
+        kind.inject(&mut simulation.world, [relays[2], subscriber]);
+        simulation.run_for(seconds(20))?;
+        kind.repair(&mut simulation.world, [relays[2], subscriber]);
+        simulation.run_for(seconds(5))?;
+        simulation.end_track(track);
+        ensure!(!list_gaps(simulation, subscriber).is_empty(), "the subscriber has no gap");
+        flush_and_exit(simulation, publisher).map(drop)
+    });
+}
+
+/// The first gap after the outage may be in a clip that its publisher releases before the report arrives.
+#[test]
+fn gap_fails_the_flush_although_its_track_has_just_been_released() {
+    run_cases((0..2_000).step_by(50), |simulation, &phase_ms| {
+        let (relays, [publisher, _], track) = start_chain_beside_viewer(simulation)?;
+        let pattern = TrackPattern { group_frames: 5, ..TrackPattern::with_frame_bytes(100) };
+        let clip = simulation.publish_track(publisher, "/league/clip", pattern);
+        simulation.end_track(track);
+        simulation.run_for(RETENTION + seconds(2))?;
+        Break::Reset.inject(&mut simulation.world, [relays[2], relays[3]]);
+        simulation.run_for(seconds(8))?;
+        simulation.end_track(clip);
+        simulation.run_for(millis(8_500 + phase_ms))?;
+        Break::Reset.repair(&mut simulation.world, [relays[2], relays[3]]);
+        simulation.run_for(RETENTION)?;
+        ensure!(flush_and_exit(simulation, publisher).is_err(), "the flush has succeeded");
+        Ok(())
+    });
+}

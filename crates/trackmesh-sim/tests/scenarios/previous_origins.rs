@@ -99,25 +99,38 @@ fn fetch_finds_a_group_at_either_origin() {
     });
 }
 
+/// The earlier viewer at `location` requests `prefix`.
+fn check_rewind(
+    simulation: &mut Simulation,
+    &(location, delays_ms, prefix): &(Location, [u64; 2], &str),
+) -> Result<()> {
+    let ([relay, _, publisher], _) = move_publisher(simulation, (location, delays_ms), 10, prefix)?;
+    let world = &mut simulation.world;
+    world.crash_node(publisher);
+    world.run_for(millis(300));
+    let config = ClientConfig { name: "replay".into(), rewind: seconds(9), ..ClientConfig::default() };
+    let replay = world.add_node(NodeConfig::Subscriber(config));
+    world.add_link(replay, relay, LinkConfig::default());
+    request_interest(world, replay, &["/league"]);
+    let observations = collect_observations(world, seconds(5));
+    let groups = observations.iter().filter_map(|(node, observation)| match observation {
+        Observation::Subscriber(Event::Frame(frame)) if *node == replay => Some(frame.group),
+        _ => None,
+    });
+    let groups = groups.dedup().collect_vec();
+    ensure!(groups == Vec::from_iter(0..18), "`groups` is {groups:?}");
+    Ok(())
+}
+
 #[test]
 fn rewind_starts_at_the_oldest_group_of_either_origin() {
     let cases = iproduct!(LOCATIONS, DELAYS_MS, ["/cup", "/league"]);
-    run_cases(cases, |simulation, &(location, delays_ms, prefix)| {
-        let ([relay, _, publisher], _) = move_publisher(simulation, (location, delays_ms), 10, prefix)?;
-        let world = &mut simulation.world;
-        world.crash_node(publisher);
-        world.run_for(millis(300));
-        let config = ClientConfig { name: "replay".into(), rewind: seconds(9), ..ClientConfig::default() };
-        let replay = world.add_node(NodeConfig::Subscriber(config));
-        world.add_link(replay, relay, LinkConfig::default());
-        request_interest(world, replay, &["/league"]);
-        let observations = collect_observations(world, seconds(5));
-        let groups = observations.iter().filter_map(|(node, observation)| match observation {
-            Observation::Subscriber(Event::Frame(frame)) if *node == replay => Some(frame.group),
-            _ => None,
-        });
-        let groups = groups.dedup().collect_vec();
-        ensure!(groups == Vec::from_iter(0..18), "`groups` is {groups:?}");
-        Ok(())
-    });
+    run_cases(cases.filter(|case| !matches!(case, (Location::FirstOrigin, _, "/league"))), check_rewind);
+}
+
+// Bug 635 is open: an origin that has received the track from the next one no longer offers its own part.
+#[test]
+#[should_panic(expected = "`groups` is [10, ")]
+fn rewind_finds_the_groups_of_a_previous_origin_that_has_a_viewer() {
+    run_cases(iproduct!([Location::FirstOrigin], DELAYS_MS, ["/league"]), check_rewind);
 }

@@ -177,7 +177,7 @@ fn lone_rewinder_keeps_the_precedence_of_its_later_fetches() {
                 core.write_frame(now, track, index % 5 == 0, &[0; 6_000])
             })?;
             match index {
-                750 => _ = request_interest(world, reader, &["/league"]),
+                750 => request_interest(world, reader, &["/league"]),
                 760 if begins_with_rewind => _ = request_groups(world, 0..1),
                 925 => (fetch_id, requested_at) = (Some(request_groups(world, 10..35)), world.now()),
                 _ => {}

@@ -318,7 +318,7 @@ fn send_outage(context: &mut Context, slot: Slot, scope: Scope, outage: Outage) 
     context.try_send_query(slot, Query::new(0, scope, QueryBody::Outage(outage)).into());
 }
 
-fn iter_usable_links(node: &Node) -> impl Iterator<Item = &Session> {
+pub(super) fn iter_usable_links(node: &Node) -> impl Iterator<Item = &Session> {
     node.sessions.iter().filter(|session| session.has_relay_peer() && session.is_usable)
 }
 

@@ -5,6 +5,7 @@ mod expired_publishers;
 mod holds;
 mod leaves;
 mod local_watch;
+mod long_outages;
 mod lost_interest;
 mod switches;
 mod tombstones;
@@ -14,6 +15,7 @@ use self::expired_publishers::ExpiredPublishers;
 use self::holds::Holds;
 use self::leaves::Leaves;
 use self::local_watch::LocalWatch;
+use self::long_outages::LongOutages;
 use self::lost_interest::LostInterest;
 pub(super) use self::lost_interest::answer_outage;
 use self::switches::Switches;
@@ -44,6 +46,7 @@ pub(super) struct OriginTracks {
     pub confirmations: Confirmations,
     pub expired_publishers: ExpiredPublishers,
     pub leaves: Leaves,
+    pub long_outages: LongOutages,
     pub lost_interest: LostInterest,
     pub switches: Switches,
     pub tombstones: Tombstones,
@@ -62,6 +65,7 @@ impl OriginTracks {
         // The subscribers that a leaf's drain has not moved have gone, or have no other path.
         if code != Some(CloseCode::Draining) || !self.leaves.is_leaf(link.id) {
             self.lost_interest.insert_link(context, forwarder, link);
+            self.long_outages.insert_link(forwarder, link);
         }
     }
 

@@ -147,7 +147,7 @@ impl Feed {
     pub fn report_expired_track(&self, context: &mut Context, path: &crate::Path, epoch: crate::Epoch) {
         let (relay, state) = (crate::OriginId(0), DeliveryState::LostAtJoin);
         for link in self.links.iter().filter(|link| link.is_working) {
-            let body = QueryBody::Delivery { path: path.clone(), epoch, relay, state };
+            let body = QueryBody::Delivery { path: path.clone(), epoch, relay, state, break_age: None };
             context.try_send_query(link.slot, Query::new(0, Scope::ANY, body).into());
         }
     }
