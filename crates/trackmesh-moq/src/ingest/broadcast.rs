@@ -21,7 +21,9 @@ use super::source_ids::is_anonymous;
 use super::track::{CopyOutcome, copy_track};
 use crate::context::Phase;
 use crate::egress::LiftedDenials;
+use crate::lite::Draft;
 use crate::names::{TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix};
+use crate::origin::MAX_RECOVERY_AGE;
 use crate::refusal::Refusal;
 
 /// Live tracks of one broadcast. A hang catalog has at most 64 renditions.
@@ -33,6 +35,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const CATALOG_TIMEOUT: Duration = Duration::from_millis(250);
 /// Bounds the time by which a session's close follows the errors of its tracks.
 const CLOSE_REPORT_TIMEOUT: Duration = Duration::from_millis(100);
+/// Bounds the time by which the end of a track follows its retraction, apart from the MoQ library's delay.
+const TRACK_END_MARGIN: Duration = Duration::from_secs(5);
 /// No encoder has a track with this name.
 const PROBE_NAME: &str = "trackmesh-probe";
 
@@ -63,7 +67,7 @@ pub(super) struct BroadcastCopy {
 
 impl BroadcastCopy {
     /// Copies the catalogs, the extra tracks, those that a catalog names and those that viewers request. Once the
-    /// broadcast has ended, they have [`DRAIN_TIMEOUT`] to end too.
+    /// broadcast has ended, they have [`Self::get_drain_timeout`] to end too.
     pub(super) async fn copy_tracks(
         self: Arc<Self>,
         mut requested_names: mpsc::Receiver<TrackName>,
@@ -73,7 +77,7 @@ impl BroadcastCopy {
         let (mut live_paths, mut tracks, mut requested_tracks) =
             (HashSet::new(), JoinSet::new(), JoinSet::new());
         let (mut named_tracks, mut is_closed) = (self.named_tracks.subscribe(), false);
-        let mut drain_timer = pin!(async { sleep(DRAIN_TIMEOUT).await });
+        let mut drain_timer = pin!(async { sleep(self.get_drain_timeout()).await });
         loop {
             for name in names.drain(..) {
                 let path = build_track_path(&self.prefix, &name)?;
@@ -180,6 +184,14 @@ impl BroadcastCopy {
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
         Ok(path)
+    }
+
+    /// Returns how long a track has to end once it is retracted or removed.
+    pub(super) fn get_drain_timeout(&self) -> Duration {
+        match Draft::from_version(self.version).is_some_and(Draft::delays_track_end) {
+            true => MAX_RECOVERY_AGE + TRACK_END_MARGIN,
+            false => DRAIN_TIMEOUT,
+        }
     }
 
     /// Returns whether the earlier groups of the track `name` may be from a denied period. A denied catalog stands for

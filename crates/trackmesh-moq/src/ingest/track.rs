@@ -9,7 +9,6 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use trackmesh_service::log_limited;
 
-use super::DRAIN_TIMEOUT;
 use super::broadcast::BroadcastCopy;
 use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
 use super::group_queue::GroupQueue;
@@ -28,7 +27,7 @@ pub(super) const MAX_AGE: Duration = Duration::from_secs(5);
 const LATE_GROUP_TIMEOUT: Duration = Duration::from_secs(2);
 const LATE_GROUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A video or audio track that the catalogs no longer name has a mesh frame this often, so that it does not stall its
-/// source. The catalog may have overtaken its last groups, so it ends only after [`DRAIN_TIMEOUT`] without input.
+/// source. The catalog may have overtaken its last groups, so it ends only after the drain timeout without input.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
 /// The MoQ groups that begin in this first part of a media track share mesh group 0. A viewer must
 /// read the catalog before it can subscribe, and would otherwise miss the first audio groups.
@@ -204,7 +203,7 @@ pub(super) async fn copy_track(
             }
             () = async { sleep_until(reorder_deadline.unwrap_or_else(Instant::now)).await }, if reorder_deadline.is_some() => {}
             () = wait_for_removal(), if is_continuous => {
-                if silence_start.get_or_insert_with(Instant::now).elapsed() >= DRAIN_TIMEOUT {
+                if silence_start.get_or_insert_with(Instant::now).elapsed() >= broadcast.get_drain_timeout() {
                     output.end_epoch();
                     return Ok(outcome);
                 }

@@ -75,6 +75,11 @@ impl Draft {
         self.0 <= 5
     }
 
+    /// Returns whether the end of a track names no last group, so that the MoQ library waits one max age for more.
+    pub(crate) fn delays_track_end(self) -> bool {
+        self.0 <= 4
+    }
+
     pub(crate) fn has_timestamps(self) -> bool {
         self.0 >= 5
     }

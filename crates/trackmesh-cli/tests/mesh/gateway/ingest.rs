@@ -231,3 +231,22 @@ async fn does_not_announce_an_encoder_that_no_relay_accepts() {
         () = refuse_encoders => {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn finishes_the_track_of_a_retracted_broadcast_on_a_version_without_a_last_group() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let (encoder, viewer) =
+        (gateway.connect_with_version("http", "/", "moq-lite-04"), gateway.connect_client());
+    let camera = encoder.publish_camera("cam");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    camera.start_group(0, "key").finish().unwrap();
+    expect_group(&mut track, 0, "key").await;
+
+    camera.video.finish().unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    camera.broadcast.unannounce();
+
+    let end = tokio::time::timeout(3 * crate::harness::TIMEOUT, track.recv_group()).await.unwrap();
+    assert!(end.unwrap().is_none());
+}
