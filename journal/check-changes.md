@@ -157,3 +157,12 @@ and the logs of two had no protocol violation. A fourth timed out at a gateway's
 
 The reviewer read the new relay messages, the refusal of a token, the lifts and the gateway's moq-lite filter, and found no way to get frames beyond a grant. But the fix of bug 554 widens bug 570 by 1 s
 of denied content, and since bug 543 an encoder is asked for, and so learns, the names of other sources' tracks in its own broadcast.
+
+## Changes to flaky checks
+
+`flaky-checks.md` has the causes and the counts.
+
+| Change | What is no longer checked |
+|---|---|
+| CI runs `overload-busy-cores` on a release build | Debug assertions, in that case alone. Its plan and limits are the same. |
+| "moq-transport-22 delivers every frame" | If the stock importer resets its streams at its exit, the exporter's status and the last second. Every other run is judged as before. |

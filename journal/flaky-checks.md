@@ -1,0 +1,32 @@
+# Checks that failed now and then
+
+One such failure refuses a whole change in CI. A model ran the real-process stages on 4 cores of a busy host, under three kinds of noise, each by `SIGSTOP`:
+
+| Noise | What is stopped |
+|---|---|
+| Pauses | All processes of a test, for 100 to 300 ms, every 4 to 6 s on average |
+| Stolen time | All processes, for 10 to 120 ms, 20 to 25% of the time |
+| Jitter | A random 15% of the processes, for 20 to 200 ms, about half of the time |
+
+## `overload-busy-cores`
+
+Its 30 relays and 27 clients share two cores, and must be on time 10 s after the busy loops end. The load was chosen for release builds, and CI
+began to run the case on a debug build. Without a fault, that build used 1.37 cores, and 1.8 to 1.96 once the check sampled the admin APIs.
+A release build used 1.2 and 1.55 to 1.65. So a slightly slower host left the debug build no spare capacity, which the case takes for granted.
+The debug build failed 2 of 3 runs, one beside a compiler and one with stolen time. The release build passed 6 of 6, three with stolen time.
+`.ci/run` now runs this case on a release build, with the same plan and limits.
+
+## "moq-transport-22 delivers every frame"
+
+It failed in 2 of 320 runs of a 1 s version beside busy loops, with `remote error: code=0` from the exporter. On moq-transport, `moq import` exits without
+ending its tracks. The gateway takes a close with `NO_ERROR` as their end. But the importer's exit is a race, and sometimes resets its streams first.
+The gateway then aborts the tracks, as it must, because a reset is also how an encoder abandons one.
+
+Raw QUIC, whose close is one packet, had such resets too. The test now reads the reset in the ingest gateway's log. Only then may the exporter fail and omit
+the last second. In 391 runs, 20 had a reset, the exporter failed in 1 of them, and every frame arrived in all.
+
+## Ports of the bug cases
+
+The gateway scripts found a free ephemeral port and released it. Any socket could take it before the server's start, or during a restart, and so could
+another reservation of the same script. That is the likely cause of the upgrade script's timeout at a gateway's start, whose log is lost.
+Each port now stays bound, and lies below the ephemeral range.
