@@ -1,7 +1,8 @@
-# 633: a fetch crosses the resumption of a held route (open)
+# 633: the resumption of a held route repeated fetched records
 
-- **Found by:** seed 706017.
-- **Symptom:** A relay received 16 records twice, with no change of its path.
-- **Cause:** Since the fix of [226](bug-226-held-extent.md), a subscriber that returns from a break fetches the known records of a held epoch. If that route resumes meanwhile, its stream starts at the open group, which the fetch includes. The silent loss was worse, so that fix stays.
-- **Fix:** Partial. A stream that resumes starts after the fetches that its responder has. One that is still in flight is answered in full, because a responder cannot tell it from the fetch of an evicted record.
-- **Test:** `seeds::scenario_crossing_fetch_706017_passes`, which is expected to fail.
+- **Found by:** seeds 706017 and 736794.
+- **Symptom:** A relay received up to one group twice, with no change of its path.
+- **Cause:** Since the fix of [226](bug-226-held-extent.md), a subscriber that returns from a break fetches the known records of a held epoch. When that route resumed, its stream started at the open group, which the fetch includes. In 706017 the fetch was in flight. In 736794 it had been answered 8 s earlier, in a long group.
+- **Fix:** A stream that resumes starts after the fetches that its responder has, or has answered during the hold. The first fetch that overlaps the stream within 2 s is cancelled. Its sender then has the announcement, and asks again for what it lacks, as after any `CANCELLED` (`held_fetches.rs`).
+- **Cost:** One round trip for the older records of such a fetch. A responder cannot tell it from the fetch of an evicted record, which then waits as long.
+- **Test:** `seeds::scenario_crossing_fetch_706017_passes` and the saved scenario `fetched-held-group-736794`, which failed before.

@@ -96,9 +96,8 @@ fn scenario_late_start_701524_passes() {
     run_failing_scenarios(vec![load_failing_scenario("late-start-701524")]);
 }
 
-// Bug 633 is open. It is a race, so the last action starts at several times.
+// A fetch races with the end of a hold, so the last action starts at several times.
 #[test]
-#[should_panic(expected = "duplicate bytes")]
 fn scenario_crossing_fetch_706017_passes() {
     let scenarios = (0..300).map(|index| {
         let mut scenario = Scenario { seed: index, ..load_failing_scenario("crossing-fetch-706017") };

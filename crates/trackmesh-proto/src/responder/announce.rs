@@ -326,8 +326,9 @@ impl Responder {
             } else if context.now < required_until {
                 resume_seq
             } else if matches!(cursor.routes.get(scope), None | Some(RouteState::Held)) {
-                // The peer of a held route may be fetching the open group.
+                // The peer of a held route may be fetching the open group, or have fetched it.
                 let fetch_ends = self.fetches.get_jobs(cursor.track).iter().map(|job| job.seqs.end);
+                let fetch_ends = fetch_ends.chain([self.held_fetches.get_repaired_end(cursor.track)]);
                 let fetch_end = fetch_ends.max().unwrap_or_default().min(track.known_end);
                 provider.get_start_seq(context, track, scope).max(fetch_end)
             } else {

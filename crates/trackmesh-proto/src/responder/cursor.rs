@@ -137,6 +137,7 @@ impl Responder {
         let cursor = &mut self.cursors[entry];
         let had_live_stream = cursor.routes.has_live_stream();
         let has_changed = cursor.routes.get(scope) != state;
+        let was_held = cursor.routes.get(scope) == Some(RouteState::Held);
         cursor.schedule_rate();
         self.state.set_route(
             &mut cursor.routes,
@@ -148,6 +149,10 @@ impl Responder {
             cursor.changed_at = now;
             self.skip_starts.remove(&cursor.track);
             self.repair_waits.remove(&cursor.track);
+            self.held_fetches.remove_track(cursor.track);
+            if was_held && cursor.routes.has_live_stream() {
+                self.held_fetches.record_stream_start(cursor.track, cursor.next_seq);
+            }
         }
         if state == Some(RouteState::Parked) {
             self.restart_park_timer(now, entry);

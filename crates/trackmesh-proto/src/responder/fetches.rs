@@ -69,6 +69,13 @@ impl Responder {
             && let Some(entry) = self.cursors.find(id)
         {
             let (cursor, track) = (&self.cursors[entry], &store[id]);
+            // The fetch has probably crossed the end of a hold. The peer asks again for what it then still lacks.
+            if context.now < cursor.changed_at + context.timers.close_timeout
+                && self.held_fetches.take_overlap(id, range.seqs.end)
+            {
+                self.cancel_fetch(context, range.fetch_id);
+                return Ok(());
+            }
             let has_live_reader = context.now >= cursor.changed_at + context.timers.retention / 2
                 && context.now >= self.fetches.foreground_until
                 && cursor.is_on_time(context, track);
@@ -161,6 +168,9 @@ impl Responder {
                 let seqs = job.seqs.start..job.seqs.start + run.record_count;
                 job.seqs.start = seqs.end;
                 let cursor = &self.cursors[entry];
+                if !cursor.routes.has_live_stream() {
+                    self.held_fetches.record_repair(id, seqs.end);
+                }
                 let live_record = track.log.get(cursor.next_seq).filter(|_| cursor.routes.has_live_stream());
                 let arrival = live_record.map_or(context.now, |record| record.get_arrival());
                 let queue_delay = cursor.get_queue_delay(context.now, track, arrival);

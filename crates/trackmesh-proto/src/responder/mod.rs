@@ -10,6 +10,7 @@ mod cut;
 mod denial;
 mod edit_validator;
 mod fetches;
+mod held_fetches;
 mod listings;
 mod overdue;
 mod pauses;
@@ -90,6 +91,7 @@ pub(crate) struct Responder {
     skip_starts: BTreeMap<TrackId, Seq>,
     /// The live streams that have waited for a repair since their last chunk. A flag would add 8 bytes to a cursor.
     repair_waits: BTreeMap<TrackId, cursor::RepairWait>,
+    held_fetches: held_fetches::HeldFetches,
     overdue_routes: overdue::OverdueRoutes,
     send_buffer: SendBuffer,
     scheduler: Scheduler,
@@ -225,6 +227,7 @@ impl Responder {
             stopped_tracks: BTreeSet::new(),
             skip_starts: BTreeMap::new(),
             repair_waits: BTreeMap::new(),
+            held_fetches: Default::default(),
             cursors,
             send_buffer,
             scheduler,
