@@ -64,6 +64,25 @@ fn idle_track_switches_together_with_the_video_of_its_source() {
     });
 }
 
+// Bug 706 is open for the end reason.
+#[test]
+#[should_panic(expected = "expected one of")]
+fn idle_track_is_superseded_by_a_backup_that_began_before_the_break() {
+    run_cases([Break::Reset], |simulation, &kind| {
+        let Mesh { main, backup, main_origin, edge, viewer, .. } = Mesh::start(simulation, None)?;
+        let catalog = simulation.publish_track(main, CATALOG, IDLE);
+        simulation.publish_track(main, CAMERA, VIDEO);
+        simulation.run_for(seconds(8))?;
+        simulation.publish_track(backup, CATALOG, IDLE);
+        simulation.publish_track(backup, CAMERA, VIDEO);
+        simulation.run_for(seconds(2))?;
+        kind.inject(&mut simulation.world, [main_origin, edge]);
+        simulation.world.power_off_node(main);
+        simulation.run_for(seconds(12))?;
+        Reception::new(simulation, viewer, catalog)?.check_last_transition(&["superseded"])
+    });
+}
+
 #[test]
 fn max_lag_bounds_the_wait_for_an_unreachable_epoch() {
     let cases = iproduct!(BREAKS, [500, 2_000].map(millis), [false, true]);
