@@ -312,10 +312,10 @@ impl Client {
             .any(|link| link.slot == slot && self.overloads.contains(link.relay_index, Overload::Session))
     }
 
-    /// Returns whether a publisher is leaving the slow session in `slot`, so that its silence there is no stall.
+    /// Returns whether a publisher is leaving the session in `slot`, so that its silence there is no stall.
+    /// The session may yet be kept, after a pause in its records.
     pub fn is_leaving(&self, slot: Slot) -> bool {
-        self.is_slow(slot)
-            && self.links.iter().any(|link| link.slot == slot && link.is_active() && link.change_at.is_some())
+        self.links.iter().any(|link| link.slot == slot && link.is_active() && link.change_at.is_some())
     }
 
     /// Returns whether a publisher sends on the session in `slot`. A redundant one gets half of its remaining time, in which
