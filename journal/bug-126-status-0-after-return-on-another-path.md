@@ -8,3 +8,4 @@
 - **Cost:** One optional message for each origin of a link that is lost for 10 s. A subscriber's own break of over 10 s fails a flush if it begins together with such a loss elsewhere.
 - **Limit:** The evidence is lost if the origin restarts or the publisher moves before the subscriber returns, or the hub restarts in the first 10 s. The earlier rule then decides alone ([112](bug-112-status-0-after-loss.md)).
 - **Tests:** `flush_reports::subscriber_that_returns_to_a_loss_on_another_path_fails_the_flush`, and for the opposite error `break_of_a_subscriber_during_the_outage_of_another_edge_fails_no_flush`.
+  `e2e/cases/run.sh 126` runs real processes.

@@ -6,3 +6,4 @@
 - **Fix:** The origin finds the publisher by the track's tombstone too, and the publisher accepts `lost` for a track that it no longer has.
 - **Cost:** One session id for each track and tombstone of an origin.
 - **Test:** `flush_reports::gap_fails_the_flush_although_its_track_has_just_been_released`.
+  `e2e/cases/run.sh 127` runs real processes.
