@@ -13,4 +13,5 @@
 **Tests.** In `stall_notices::`: `keyframes_on_a_slow_subscriber_link_cause_timely_notices`, `frame_whose_fragments_arrive_slowly_gets_a_notice` and `short_delays_of_many_links_add_up`.
 `lifecycle::gap_before_a_withdrawal_is_passed_on` had required no notice for a frame that takes 13 s, and now requires one.
 
-**With each fix disabled,** 4 of 16 cases of the large frame failed, and so did the twelve links. The test of the slow subscriber link passed without the overdue `ACK`, also with new cases of unfragmented keyframes, so no Rust test shows that rule.
+**With each fix disabled,** 4 of 16 cases of the large frame failed, and so did the twelve links. The test of the slow subscriber link passed without the overdue `ACK`, because the engine also counts that at each input.
+The subscriber's rule adds the time between two packets, which `overdue_ack_causes_a_notice_between_the_packets_of_a_slow_link` shows: without it, that notice takes 2.74 s.

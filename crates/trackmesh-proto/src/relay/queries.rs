@@ -11,7 +11,7 @@ use crate::Timers;
 use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
-use crate::limits::{MAX_QUERY_HOPS, MIN_CLIENT_QUERY_RATE};
+use crate::limits::{FIRST_FETCH_QUERY_ID, MAX_QUERY_HOPS, MIN_CLIENT_QUERY_RATE};
 use crate::node::Node;
 use crate::relay::local_tracks::LocalState;
 use crate::relay::partial_seeks::list_partial_origins;
@@ -35,10 +35,20 @@ const MAX_RETRY_SEEK_RATE: usize = 1024;
 /// The rate also allows one `SEEK` for each track in this many seconds.
 const TRACK_SEEK_INTERVAL_SECONDS: usize = 16;
 
+/// A fetch takes two `SEEK`s, so this allows about 290 fetches a second, and as many again in a burst.
+const MIN_FETCH_TRACK_COUNT: usize = 128;
+
+/// A client's fetches cannot use up what its joins and switches need.
+#[derive(Debug, Default)]
+pub(super) struct SeekAllowances {
+    delivery: SeekAllowance,
+    fetches: SeekAllowance,
+}
+
 /// Limits a client's `SEEK`s to a rate and a burst, which bounds the work that it causes upstream. Each query
 /// of a probe counts as a `SEEK`.
 #[derive(Debug, Default)]
-pub(super) struct SeekAllowance {
+struct SeekAllowance {
     interval_end: Timestamp,
     /// The `SEEK`s of the current second that were within the rate.
     seek_count: usize,
@@ -174,7 +184,9 @@ impl Relay {
                     None => !supply.is_local(id) && supply.local_tracks.get_state(id) == LocalState::Absent,
                 };
                 // The subscriber repeats a dropped `SEEK`, so it does not count toward the allowance.
-                if is_dropped || kind != PeerKind::Relay && !self.try_spend_allowance(context.now, session) {
+                if is_dropped
+                    || kind != PeerKind::Relay && !self.try_spend_allowance(context.now, session, &query)
+                {
                     return Ok(());
                 }
                 match route {
@@ -229,7 +241,7 @@ impl Relay {
             }
             (QueryBody::Probe { .. }, PeerKind::Relay | PeerKind::Subscriber)
             | (QueryBody::UplinkProbe { .. }, PeerKind::Relay | PeerKind::Publisher) => {
-                if kind != PeerKind::Relay && !self.try_spend_allowance(context.now, session) {
+                if kind != PeerKind::Relay && !self.try_spend_allowance(context.now, session, &query) {
                     return Ok(());
                 }
                 self.route_probe(node, &mut query, kind != PeerKind::Relay)
@@ -305,7 +317,7 @@ impl Relay {
         routes: impl Iterator<Item = Option<SelectedRoute>>,
     ) {
         let QueryBody::Seek { target, .. } = query.body else { return };
-        if !self.try_spend_allowance(node.now(), session)
+        if !self.try_spend_allowance(node.now(), session, query)
             || !self.partial_seeks.try_insert(&node.context, (session, id, query.query_id))
         {
             return;
@@ -327,9 +339,16 @@ impl Relay {
     }
 
     /// Returns whether the client on `session` may send one more query.
-    fn try_spend_allowance(&mut self, now: Timestamp, session: SessionId) -> bool {
+    fn try_spend_allowance(&mut self, now: Timestamp, session: SessionId, query: &Query) -> bool {
         let track_count = self.forwarder.get_fan_out()[session.into()].count_cursors();
-        self.seek_allowances.entry(session).or_default().try_spend(now, track_count)
+        let allowances = self.seek_allowances.entry(session).or_default();
+        // The fetches of a client before 0.5.0 have lower ids, and seek only groups.
+        let is_fetch = query.query_id >= FIRST_FETCH_QUERY_ID
+            || matches!(query.body, QueryBody::Seek { target: SeekTarget::Group(_), .. });
+        match is_fetch {
+            true => allowances.fetches.try_spend(now, track_count.max(MIN_FETCH_TRACK_COUNT)),
+            false => allowances.delivery.try_spend(now, track_count),
+        }
     }
 
     /// Takes over a page of the tombstones of the publisher in `slot`, whose earlier origin may be unreachable.

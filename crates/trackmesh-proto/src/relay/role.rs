@@ -2,7 +2,7 @@
 
 use crate::Scope;
 use crate::relay::balancer::Balancer;
-use crate::relay::queries::SeekAllowance;
+use crate::relay::queries::SeekAllowances;
 use crate::relay::recalls::Recalls;
 use crate::wire::Chunk;
 use std::collections::BTreeMap;
@@ -52,7 +52,7 @@ pub(super) struct Relay {
     pub recalls: Recalls,
     pub delivery_reports: DeliveryReports,
     pub balancer: Balancer,
-    pub seek_allowances: BTreeMap<SessionId, SeekAllowance>,
+    pub seek_allowances: BTreeMap<SessionId, SeekAllowances>,
     pub partial_seeks: super::partial_seeks::PartialSeeks,
     /// The value that clients have been sent (L5).
     partition: Option<OriginId>,

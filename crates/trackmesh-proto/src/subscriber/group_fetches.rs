@@ -8,6 +8,7 @@ use super::event::{Event, Frame};
 use super::feed::Feed;
 use crate::context::Context;
 use crate::interest::Availability;
+use crate::limits::FIRST_FETCH_QUERY_ID;
 use crate::store::TrackId;
 use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, RecordKind, SeekTarget};
@@ -15,8 +16,6 @@ use crate::{Epoch, GapReason, Path, Prefix, PrefixSet, Scope, Seq, Timestamp};
 
 /// Relays may drop a `SEEK`, so an unanswered one is repeated this often.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// The ids of other queries are times, which stay below this.
-const FIRST_QUERY_ID: u64 = 1 << 61;
 /// A fetch has one `SEEK` for each end of its groups, and then one for its `max_age`.
 const AGE_INDEX: usize = 2;
 const QUERY_COUNT: u64 = 3;
@@ -45,6 +44,8 @@ pub(super) struct GroupFetches {
     last_fetch_id: u64,
     /// When a record of any fetch last arrived.
     last_record_at: Timestamp,
+    /// The earliest fetch that has had a `POSITION` since the last retry.
+    first_answered_id: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -146,13 +147,15 @@ impl GroupFetches {
         events: &mut VecDeque<Event>,
     ) {
         let (QueryBody::Position { path, epoch, start, is_retained, end_seq }, Some(number)) =
-            (&answer.body, answer.query_id.checked_sub(FIRST_QUERY_ID))
+            (&answer.body, answer.query_id.checked_sub(FIRST_FETCH_QUERY_ID))
         else {
             return;
         };
         let is_behind = feed.get_store().find(path, *epoch).is_some_and(|id| *end_seq < feed[id].known_end);
         let (fetch_id, index) = (number / QUERY_COUNT, (number % QUERY_COUNT) as usize);
+        let mut first_answered_id = self.first_answered_id;
         self.update_fetches(fetch_id..fetch_id + 1, events, |_, fetch| {
+            first_answered_id = Some(first_answered_id.map_or(fetch_id, |id| id.min(fetch_id)));
             if index == AGE_INDEX {
                 if (path, *epoch) == (&fetch.path, fetch.epoch)
                     && fetch.max_age.take().is_some()
@@ -177,12 +180,17 @@ impl GroupFetches {
             }
             fetch.read_records(context, feed)
         });
+        self.first_answered_id = first_answered_id;
     }
 
     /// Handles [`Timer::GroupFetches`].
     pub fn handle_timeout(&mut self, context: &mut Context, feed: &mut Feed, events: &mut VecDeque<Event>) {
-        let last_record_at = self.last_record_at;
+        let (last_record_at, first_answered_id) = (self.last_record_at, self.first_answered_id.take());
         self.update_fetches(0..u64::MAX, events, |fetch_id, fetch| {
+            // The relay drops its `SEEK`s while those of earlier fetches use the allowance.
+            if first_answered_id.is_some_and(|id| id < fetch_id) && fetch.find_track(feed)?.is_some() {
+                fetch.last_progress_at = context.now;
+            }
             // Its records may be queued behind those of other fetches.
             if fetch.seqs.iter().all(Option::is_some)
                 && fetch.max_age.is_none()
@@ -255,7 +263,7 @@ impl GroupFetch {
         for (index, target) in groups.map(|index| (index, SeekTarget::Group(self.groups[index]))).chain(age) {
             let Some(slot) = feed.find_supplier(id) else { break };
             let body = QueryBody::Seek { path: self.path.clone(), epoch: self.epoch, target };
-            let query_id = FIRST_QUERY_ID + QUERY_COUNT * fetch_id + index as u64;
+            let query_id = FIRST_FETCH_QUERY_ID + QUERY_COUNT * fetch_id + index as u64;
             context.try_send_message(slot, Query::new(query_id, Scope::ANY, body).into());
         }
         Ok(false)

@@ -32,6 +32,7 @@ mod exploration;
 mod extensions;
 mod failover;
 mod faulty_publishers;
+mod fetch_bursts;
 mod fixtures;
 mod flapping;
 mod flush_reports;

@@ -322,24 +322,22 @@ fn idle_track_is_resumed_once_its_path_has_recovered() {
     });
 }
 
-/// The queue is in the link's buffers, and each `CLOCK` that shows it arrives only behind it.
+/// Each `CLOCK` that shows the queue arrives behind it, and a packet arrives only twice a second.
 #[test]
-fn burst_that_fills_the_buffers_of_a_subscriber_link_causes_a_timely_notice() {
-    run_cases(
-        iproduct!([3_000, 12_500], [200, 1_000], PHASES_MS),
-        |simulation, &(rate, frame_bytes, phase_ms)| {
-            let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
-            let [camera, score] =
-                [CAMERA, SCORE].map(|path| simulation.publish_track(chain.publisher, path, IDLE));
-            simulation.run_for(millis(5_000 + phase_ms))?;
-            throttle_hop(simulation, &chain, Hop::Subscriber, Some(rate));
-            (0..5 * rate as usize / frame_bytes)
-                .for_each(|_| simulation.write_frame(camera, true, frame_bytes));
-            simulation.run_for(millis(50))?;
-            let due_at = simulation.world.now();
-            simulation.write_frame(score, true, 10);
-            simulation.run_for(NOTICE_TIMEOUT)?;
-            check_notice(simulation, score, due_at)
-        },
-    );
+fn overdue_ack_causes_a_notice_between_the_packets_of_a_slow_link() {
+    run_cases(PHASES_MS, |simulation, &phase_ms| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let [camera, score] =
+            [CAMERA, SCORE].map(|path| simulation.publish_track(chain.publisher, path, IDLE));
+        simulation.run_for(millis(5_000 + phase_ms))?;
+        throttle_hop(simulation, &chain, Hop::Subscriber, Some(3_000));
+        (0..75).for_each(|_| simulation.write_frame(camera, true, 200));
+        simulation.run_for(millis(50))?;
+        simulation.write_frame(score, true, 10);
+        // The pending timeout, the period of the sweep, and the transit time.
+        simulation.run_for(millis(2_550))?;
+        let transitions = list_transitions(simulation, chain.subscriber, score);
+        ensure!(transitions == ["started at 0", "interrupted"], "`transitions` is {transitions:?}");
+        Ok(())
+    });
 }
