@@ -20,8 +20,11 @@ fn generate_keys() -> (TokenSigner, TokenVerifier) {
 
 /// Builds a JWT without the JWT library, as another issuer would.
 fn sign_claims(signer: &TokenSigner, algorithm: &str, claims: &Value) -> String {
-    let parts =
-        [&json!({"alg": algorithm}), claims].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string()));
+    sign_parts(signer, &json!({"alg": algorithm}), claims)
+}
+
+fn sign_parts(signer: &TokenSigner, header: &Value, claims: &Value) -> String {
+    let parts = [header, claims].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string()));
     let message = parts.join(".");
     let signature = KeyPair::from_pem(signer.private_key.as_str()).unwrap().sign(message.as_bytes()).unwrap();
     format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature))
@@ -122,6 +125,17 @@ fn is_rsa_key_usable(change: impl FnOnce(&mut Value)) -> bool {
     (key["use"], key["alg"]) = (json!("sig"), json!("RS256"));
     change(&mut key);
     TokenVerifier::new(&[Pem::new("jwk.json", &key.to_string())]).is_ok()
+}
+
+#[test]
+fn ignores_a_key_id_of_any_type() {
+    let (signer, verifier) = generate_keys();
+    let claims = json!({"exp": get_current_timestamp() + 3600});
+    for key_id in [json!("7"), json!(7), json!(null), json!([7])] {
+        let token = sign_parts(&signer, &json!({"alg": "EdDSA", "kid": key_id}), &claims);
+        verifier.verify_token(&token).unwrap();
+        assert!(is_rsa_key_usable(|key| key["kid"] = key_id));
+    }
 }
 
 #[test]

@@ -106,6 +106,11 @@ fn parse_key_set(text: &str) -> Result<Vec<Result<Option<PublicKey>, String>>, S
 
 /// Returns `None` for a key whose type, algorithm or use is unsupported.
 fn parse_web_key(entry: &Value) -> Result<Option<PublicKey>, String> {
+    let mut entry = entry.clone();
+    // The library refuses a `kid` that is not a string.
+    if let Some(members) = entry.as_object_mut() {
+        members.remove("kid");
+    }
     let jwk = Jwk::deserialize(entry).map_err(|error| error.to_string())?;
     let (algorithm, expected_name) = match &jwk.algorithm {
         AlgorithmParameters::OctetKeyPair(key) if key.curve == EllipticCurve::Ed25519 => {

@@ -4,7 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use jsonwebtoken::{Algorithm, crypto, dangerous};
+use serde::Deserialize;
 use trackmesh_proto::{Authorizer, CloseReason, Grant, TokenIdentity};
 
 use super::claims::Claims;
@@ -23,6 +25,20 @@ pub(crate) fn check_key_count(key_count: usize, file_name: &str) -> Result<(), A
     }
     let cause = format!("there are {key_count} token keys, the limit is {MAX_PUBLIC_KEYS}");
     Err(AuthError::InvalidContent { file_name: file_name.into(), cause })
+}
+
+/// The library's own header type would refuse a token for the type of a parameter that is ignored, such as `kid`.
+#[derive(Deserialize)]
+struct Header {
+    alg: Algorithm,
+}
+
+/// Returns the signed part of `token`, its signature and its header.
+fn split_token(token: &str) -> Option<(&str, &str, Header)> {
+    let (message, signature) = token.rsplit_once('.')?;
+    let (header, _) = message.rsplit_once('.')?;
+    let header = BASE64_URL_SAFE_NO_PAD.decode(header).ok()?;
+    Some((message, signature, serde_json::from_slice(&header).ok()?))
 }
 
 /// Checks tokens against a set of public keys, any of which may have signed.
@@ -86,9 +102,7 @@ impl TokenVerifier {
         if token.is_empty() {
             return Err(build_refusal("this relay requires a token"));
         }
-        let (Ok(header), Some((message, signature))) =
-            (jsonwebtoken::decode_header(token), token.rsplit_once('.'))
-        else {
+        let Some((message, signature, header)) = split_token(token) else {
             return Err(build_refusal("the token is not a JWT whose header has a known `alg`"));
         };
         if !matches!(header.alg, Algorithm::EdDSA | Algorithm::ES256 | Algorithm::RS256) {
