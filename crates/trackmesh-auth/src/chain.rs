@@ -65,3 +65,8 @@ pub fn find_chain_expiry(
     });
     path.map(|certificate| certificate.validity().not_after.to_datetime().into()).min()
 }
+
+/// Returns the time from which `certificate` is valid.
+pub fn parse_validity_start(certificate: &CertificateDer<'_>) -> Option<SystemTime> {
+    Some(parse_certificate(certificate)?.validity().not_before.to_datetime().into())
+}

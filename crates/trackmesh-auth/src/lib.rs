@@ -34,7 +34,7 @@ use std::time::{Duration, SystemTime};
 
 pub use access::{AccessPolicy, AccessSettings};
 pub use certificate::{CertificateAuthority, CertificatePair, parse_relay_id};
-pub use chain::{PeerCertificate, find_chain_expiry};
+pub use chain::{PeerCertificate, find_chain_expiry, parse_validity_start};
 pub use deny_list::DenyList;
 pub use error::{AuthError, redact_path};
 pub use pem::Pem;

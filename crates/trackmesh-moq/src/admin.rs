@@ -46,8 +46,8 @@ impl Credentials for Context {
 fn check_readiness(context: &Context) -> Result<(), &'static str> {
     if *context.phase.borrow() != Phase::Serving {
         Err("draining")
-    } else if context.certificate.get_expiry() <= SystemTime::now() {
-        Err("the certificate has expired")
+    } else if let Err(reason) = context.certificate.check_validity(SystemTime::now()) {
+        Err(reason)
     } else if !context.egress.is_ready() {
         Err("starting, or no relay is connected")
     } else if context.egress.is_stalled() {

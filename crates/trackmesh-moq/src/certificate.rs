@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use rustls::ServerConfig;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use trackmesh_auth::{AuthError, Pem, find_chain_expiry, parse_certified_key, parse_relay_id};
+use trackmesh_auth::{
+    AuthError, Pem, find_chain_expiry, parse_certified_key, parse_relay_id, parse_validity_start,
+};
 
 /// A browser pins only a certificate that is valid for at most 14 days.
 const GENERATED_LIFETIME: Duration = Duration::from_hours(12 * 24);
@@ -42,11 +44,25 @@ impl Certificate {
     }
 
     /// Reads the files again, or renews a generated certificate if that is due. An error changes nothing.
+    /// Only a certificate that is valid now replaces one that is.
     pub(crate) fn reload_key(&self) -> Result<(), AuthError> {
-        if self.files.is_some() || self.get_expiry() < SystemTime::now() + CLOCK_MARGIN {
-            *self.key.lock() = load_key(self.files.as_ref())?.into();
+        let now = SystemTime::now();
+        if self.files.is_some() || self.get_expiry() < now + CLOCK_MARGIN {
+            let key = load_key(self.files.as_ref())?;
+            if let (Some(files), Err(cause)) = (&self.files, check_validity(&key, now))
+                && self.check_validity(now).is_ok()
+            {
+                let file_name = files.certificate_chain.display().to_string();
+                return Err(AuthError::InvalidContent { file_name, cause: cause.into() });
+            }
+            *self.key.lock() = key.into();
         }
         Ok(())
+    }
+
+    /// Fails with the reason for which clients refuse the current certificate at `now`.
+    pub(crate) fn check_validity(&self, now: SystemTime) -> Result<(), &'static str> {
+        check_validity(&self.key.lock(), now)
     }
 
     /// Returns the earliest expiry in the chain.
@@ -78,6 +94,16 @@ impl Certificate {
 impl ResolvesServerCert for Certificate {
     fn resolve(&self, _hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         Some(self.key.lock().clone())
+    }
+}
+
+fn check_validity(key: &CertifiedKey, now: SystemTime) -> Result<(), &'static str> {
+    if find_chain_expiry(&key.cert, &[]) <= Some(now) {
+        Err("the certificate has expired")
+    } else if parse_validity_start(&key.cert[0]) > Some(now) {
+        Err("the certificate is not valid yet")
+    } else {
+        Ok(())
     }
 }
 

@@ -13,7 +13,7 @@ use crate::harness::{Process, Relay, TIMEOUT};
 
 pub struct Gateway {
     pub address: String,
-    admin_address: String,
+    pub admin_address: String,
     pub process: Process,
 }
 

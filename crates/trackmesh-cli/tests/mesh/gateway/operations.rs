@@ -1,9 +1,11 @@
 //! The admin API, limits and shutdown.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use nix::sys::signal::Signal;
 
 use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout};
-use crate::harness::{Process, Relay, spawn_synthetic_publisher, wait_until};
+use crate::harness::{ConfigDirectory, Process, Relay, spawn_synthetic_publisher, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn lists_sessions_and_counts_refusals() {
@@ -108,4 +110,52 @@ fn raises_its_descriptor_limit() {
     )
     .unwrap();
     assert_eq!(soft_limit, hard_limit);
+}
+
+/// Replaces `path` atomically with a key and its certificate, which is valid between `day_offsets` from now.
+/// Returns its expiry as Unix time.
+fn install_certificate(path: &str, day_offsets: [i64; 2]) -> u64 {
+    let now = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let [start, end] = day_offsets.map(|day_count| now.saturating_add_signed(day_count * 86_400));
+    let mut parameters = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+    [parameters.not_before, parameters.not_after] =
+        [start, end].map(|time| (UNIX_EPOCH + Duration::from_secs(time)).into());
+    let (key, next_path) = (rcgen::KeyPair::generate().unwrap(), format!("{path}.next"));
+    std::fs::write(&next_path, parameters.self_signed(&key).unwrap().pem() + &key.serialize_pem()).unwrap();
+    std::fs::rename(next_path, path).unwrap();
+    end
+}
+
+#[test]
+fn keeps_a_valid_certificate_if_the_next_is_expired_or_not_valid_yet() {
+    let (relay, directory) = (Relay::start("r0", &[]), ConfigDirectory::create(""));
+    let path = directory.get_path("gateway.pem");
+    install_certificate(&path, [2, 3]);
+    let gateway = Gateway::start(&relay, &["--listen-cert", &path, "--listen-key", &path]);
+    for (day_offsets, expected_text) in [([-2, -1], "has expired"), ([2, 3], "not valid yet")] {
+        let expiry = install_certificate(&path, [-1, 1]);
+        gateway.wait_for_metric("reload_failed", 0);
+        gateway.wait_for_metric("certificate_expiry_timestamp_seconds", expiry);
+        gateway.wait_for_metric("ready", 1);
+
+        install_certificate(&path, day_offsets);
+
+        gateway.wait_for_metric("reload_failed", 1);
+        gateway.wait_for_metric("certificate_expiry_timestamp_seconds", expiry);
+        gateway.process.wait_for_stderr(expected_text);
+    }
+}
+
+#[test]
+fn is_not_ready_with_a_certificate_that_is_not_valid_yet() {
+    let (relay, directory) = (Relay::start("r0", &[]), ConfigDirectory::create(""));
+    let path = directory.get_path("gateway.pem");
+    install_certificate(&path, [2, 3]);
+
+    let gateway = Gateway::start(&relay, &["--listen-cert", &path, "--listen-key", &path]);
+
+    let url = format!("http://{}/readyz", gateway.admin_address);
+    let request = ureq::get(url).config().proxy(None).http_status_as_error(false).build();
+    let body = request.call().unwrap().body_mut().read_to_string().unwrap();
+    assert_eq!(body, "not ready: the certificate is not valid yet\n");
 }
