@@ -40,6 +40,21 @@ impl Context {
         self.egress.get_fallback_token().or_else(|| self.token.borrow().clone())
     }
 
+    /// Offers `token` to the relays, on every session that uses the gateway's own token.
+    pub(crate) fn renew_token(&self, token: &str) -> Result<(), trackmesh::Error> {
+        self.egress.renew_token(token)?;
+        self.token.send_replace(Some(token.into()));
+        Ok(())
+    }
+
+    /// Offers the newest token again if the relays have refused it. They may have received its key since.
+    pub(crate) fn retry_refused_renewal(&self) {
+        let token = self.token.borrow().clone();
+        if let Some(token) = token.filter(|_| self.egress.get_fallback_token().is_some()) {
+            self.renew_token(&token).expect("an earlier call accepted the size of `token`");
+        }
+    }
+
     /// Reports each renewal that the relays refuse, for as long as they do.
     pub(crate) async fn monitor_renewals(self: Arc<Self>) {
         let mut was_refused = false;

@@ -91,9 +91,7 @@ impl Gateway {
     /// Returns a function that replaces the gateway's own token.
     pub fn get_token_renewer(&self) -> impl Fn(&str) -> Result<(), trackmesh::Error> + use<> {
         let context = self.context.clone();
-        move |token| {
-            context.egress.renew_token(token).map(|()| drop(context.token.send_replace(Some(token.into()))))
-        }
+        move |token| context.renew_token(token)
     }
 
     /// Serves clients until SIGTERM or SIGINT, or until the relay refuses the gateway's own token or

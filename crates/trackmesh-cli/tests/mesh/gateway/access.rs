@@ -379,6 +379,26 @@ async fn reports_a_refused_renewal_and_admits_encoders_with_the_previous_token()
     assert!(get_expiry() < first_expiry);
 }
 
+#[test]
+fn offers_a_refused_token_again_at_a_reload() {
+    let [issuer, next_issuer] = [(); 2].map(|()| Issuer::generate());
+    let directory = ConfigDirectory::create_with_tls("r0", &issuer, "");
+    let (relay, [ca, token_file]) = (directory.start_relay("r0"), directory.get_client_flags());
+    let gateway = Gateway::start(&relay, &[&ca, &token_file]);
+    let token = issue_token(&next_issuer, &["/"], &["/"], TOKEN_LIFETIME);
+    std::fs::write(directory.get_path("current/client.token"), &token).unwrap();
+    gateway.wait_for_metric("reload_failed", 1);
+    let keys = [&issuer, &next_issuer].map(|issuer| issuer.signer.public_key.as_str());
+    std::fs::write(directory.get_path("current/token.pub"), keys.concat()).unwrap();
+    crate::harness::reload_relay(&relay, "configuration reloaded");
+
+    gateway.process.send_signal(Signal::SIGHUP);
+
+    gateway.wait_for_metric("reload_failed", 0);
+    let expiry = trackmesh_auth::parse_unverified_expiry(&token).unwrap().as_secs();
+    gateway.wait_for_metric("gateway_token_expiry_timestamp_seconds", expiry);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn serves_no_cached_group_of_a_denied_track() {
     for is_denied_at_relay in [true, false] {
