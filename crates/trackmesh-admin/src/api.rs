@@ -56,6 +56,9 @@ pub(crate) struct LastRecord {
     /// Whether the relay's deny list covers the path. Relays before 0.5.0 omit it.
     #[serde(default)]
     pub is_denied: bool,
+    /// Whether that record ended its track. Relays before 0.5.0 omit it.
+    #[serde(default)]
+    pub is_ended: bool,
 }
 
 /// The query of the endpoints that concern one track.
@@ -210,10 +213,14 @@ async fn list_tracks(State(relay): RelayState, Query(query): Query<Selection>) -
 }
 
 async fn get_last_record(State(relay): RelayState, Query(query): Query<PathQuery>) -> Json<LastRecord> {
-    Json(relay.read_core(|core, now| LastRecord {
-        idle_ms: core.find_idle_time(now, &query.path).map(|time| time.as_millis() as u64),
-        lost_origin: core.find_lost_origin(now, &query.path),
-        is_denied: core.is_denied(&query.path),
+    Json(relay.read_core(|core, now| {
+        let record = core.find_last_record(now, &query.path);
+        LastRecord {
+            idle_ms: record.map(|(age, _)| age.as_millis() as u64),
+            lost_origin: core.find_lost_origin(now, &query.path),
+            is_denied: core.is_denied(&query.path),
+            is_ended: record.is_some_and(|(_, is_ended)| is_ended),
+        }
     }))
 }
 

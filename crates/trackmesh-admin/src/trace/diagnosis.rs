@@ -56,6 +56,12 @@ pub enum Diagnosis {
     Ended {
         publisher: String,
     },
+    /// `relay` no longer carries the track, which ended `idle_ms` ago, and so cannot name its publisher.
+    #[serde(rename = "ended")]
+    EndedEarlier {
+        relay: String,
+        idle_ms: u64,
+    },
     Held {
         publisher: String,
     },
@@ -143,6 +149,9 @@ impl fmt::Display for Diagnosis {
                 format!("the path returned to {relay}; trace again in case it was moving")
             }
             Self::Ended { publisher } => format!("publisher {publisher:?} has ended the track"),
+            Self::EndedEarlier { relay, idle_ms } => {
+                format!("a publisher at {relay} ended the track {idle_ms} ms ago")
+            }
             Self::Held { publisher } => format!(
                 "publisher {publisher:?} is a held backup, and the trace found no path to the main source"
             ),

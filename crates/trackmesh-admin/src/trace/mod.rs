@@ -4,6 +4,7 @@ mod diagnosis;
 mod endpoint;
 mod unknown_path;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -90,6 +91,7 @@ pub async fn trace_track(
             best.diagnosis,
             Diagnosis::Unclaimed { .. }
                 | Diagnosis::NotPublished { .. }
+                | Diagnosis::EndedEarlier { .. }
                 | Diagnosis::OriginUnreachable { .. }
         )
     {
@@ -110,9 +112,12 @@ impl Branch {
         // The hop nearest to the publisher has the newest state.
         let preference = self.hops.iter().rev().find_map(|hop| hop.track.as_ref()).map(Preference::from);
         let specificity = match self.diagnosis {
-            Diagnosis::NotPublished { idle_ms, .. } => u8::from(idle_ms.is_some()),
-            Diagnosis::Denied { .. } => 1,
-            _ => 2,
+            Diagnosis::NotPublished { idle_ms: None, .. } => (0, Reverse(0)),
+            // The origin with the latest record had the track last.
+            Diagnosis::NotPublished { idle_ms: Some(idle_ms), .. }
+            | Diagnosis::EndedEarlier { idle_ms, .. } => (1, Reverse(idle_ms)),
+            Diagnosis::Denied { .. } => (1, Reverse(0)),
+            _ => (2, Reverse(0)),
         };
         let is_delivered =
             self.hops[0].track.is_some() && preference.is_some_and(|preference| preference.is_live);
@@ -138,6 +143,8 @@ struct RelaySnapshot {
     sessions: Vec<SessionStatus>,
     /// The time since the last record of a path that has no epoch.
     idle_ms: Option<u64>,
+    /// Whether that record ended its track.
+    is_ended: bool,
     lost_origin: Option<LostOrigin>,
     is_denied: bool,
 }
@@ -164,6 +171,7 @@ impl Tracer<'_> {
             origins,
             sessions,
             idle_ms,
+            is_ended: last_record.is_ended,
             lost_origin: last_record.lost_origin,
             is_denied: last_record.is_denied,
         }))
@@ -287,7 +295,10 @@ impl RelaySnapshot {
         ids.find_map(|id| self.find_session(id)).ok_or_else(|| match origin {
             None => Diagnosis::Unclaimed { relay },
             Some(origin) if origin.is_local && self.is_denied => Diagnosis::Denied { relay },
-            Some(origin) if origin.is_local => Diagnosis::NotPublished { relay, idle_ms: self.idle_ms },
+            Some(origin) if origin.is_local => match self.idle_ms {
+                Some(idle_ms) if self.is_ended => Diagnosis::EndedEarlier { relay, idle_ms },
+                idle_ms => Diagnosis::NotPublished { relay, idle_ms },
+            },
             Some(origin) => Diagnosis::OriginUnreachable { relay, origin_relay: origin.relay_id.clone() },
         })
     }

@@ -77,14 +77,15 @@ impl RelayCore {
         tracks
     }
 
-    /// Returns the time since the last record at or below `path`, if this relay still caches it or has its tombstone (D12).
-    pub fn find_idle_time(&self, now: Timestamp, path: &Path) -> Option<Duration> {
+    /// Returns the time since the last record at or below `path`, and whether that ended its track, if this relay
+    /// still caches it or has its tombstone (D12).
+    pub fn find_last_record(&self, now: Timestamp, path: &Path) -> Option<(Duration, bool)> {
         let store = &self.0.role.forwarder.get_supply().store;
         let keys = store.get_index().iter_keys(Scope::ANY, to_key_range(path.to_range())).take(SLICE_LENGTH);
-        let last_write = keys.filter_map(|(_, id)| store[*id].log.get_last_write()).max();
-        let time =
-            last_write.or_else(|| self.0.role.origin_tracks.tombstones.get_log().find_end_time(path))?;
-        Some(now.duration_since(time))
+        let cached = keys.filter_map(|(_, id)| Some((store[*id].log.get_last_write()?, store[*id].is_ended)));
+        let tombstones = self.0.role.origin_tracks.tombstones.get_log();
+        let (time, is_ended) = cached.max().or_else(|| tombstones.find_last_record(path))?;
+        Some((now.duration_since(time), is_ended))
     }
 }
 

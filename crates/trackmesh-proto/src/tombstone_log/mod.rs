@@ -85,12 +85,12 @@ impl TombstoneLog {
         self.entries.len()
     }
 
-    /// Returns when the newest epoch within `prefix` had its last record.
-    pub fn find_end_time(&self, prefix: &Path) -> Option<Timestamp> {
+    /// Returns when the newest epoch within `prefix` had its last record, and whether that ended it.
+    pub fn find_last_record(&self, prefix: &Path) -> Option<(Timestamp, bool)> {
         self.entries
             .values()
             .rfind(|entry| prefix.contains(&entry.path))
-            .map(|entry| entry.created_at.saturating_sub(entry.end_age))
+            .map(|entry| (entry.created_at.saturating_sub(entry.end_age), entry.is_ended))
     }
 
     /// Returns the entry that has been evicted for [`MAX_TOMBSTONES`], if any.

@@ -207,6 +207,21 @@ fn trace_distinguishes_a_stopped_publisher_from_a_misspelled_path() {
 }
 
 #[test]
+fn trace_names_an_ended_track_that_has_left_the_cache() {
+    let [origin, edge] = start_chain();
+    let mut publisher = JsonPublisher::spawn(&[&origin], &[]);
+    publisher.write_frame(TRACK, true, b"frame");
+    wait_for_diagnosis(&edge, TRACK, "publisher_idle");
+
+    publisher.end_track(TRACK);
+
+    wait_until("the track has no route", || origin.list_tracks().is_empty());
+    wait_for_diagnosis(&edge, TRACK, "ended");
+    wait_until("the track has left the cache", || origin.get_metric("tombstones") == 1);
+    assert!(wait_for_diagnosis(&edge, TRACK, "ended")["diagnosis"]["idle_ms"].as_u64() > Some(9_000));
+}
+
+#[test]
 fn trace_ignores_the_previous_process_of_a_restarted_origin() {
     let [mut origin, _hub, edge] = start_chain();
     let mut publisher = spawn_synthetic_publisher(&[&origin], &[TRACK]);
