@@ -14,7 +14,7 @@ What was checked of the items that earlier reviews had only suspected.
 | A fallback's stale token key; a subscriber's memory under an open group; an immediate SRT reconnect; a WebSocket encoder's reset | Real: bugs 319, 321, 552 and 554. |
 | A drain to a gateway whose clock is 60 s behind; an encoder that is refused in a relay outage; 270 shuffled fetches | An independent model tester (clients and gateway) found no bug at d939784. |
 | Expired certificates, a full CA rotation, 300 idle admin connections, deny lists of 1,000,000 prefixes | An independent model tester (operator's tools) found no bug at d939784. That reload delayed frames by up to 0.73 s. |
-| An upgrade from 0.4.0 and its rollback | `e2e/cases/upgrade/rolling_upgrade.py` lost and repeated no frame in 8 runs at 49c0647 and one at f81d4af, and in one at bcdf897. `upgrade_with_backup.py` adds backup sources. At d939784 it exited with 1 in two cases: subscribers of 0.4.0 skip 0.3 s at a stall, and a source that stalls in its first frames takes 3 s to yield. |
+| An upgrade from 0.4.0 and its rollback | `e2e/cases/upgrade/rolling_upgrade.py` lost and repeated no frame in 8 runs at 49c0647 and one at f81d4af, and in one at bcdf897. `upgrade_with_backup.py` adds backup sources. At d939784 it exited with 1 in two cases: subscribers of 0.4.0 skip 0.3 s at a stall, and a source that stalls in its first frames takes 3 s to yield. Both are 0.4.0's own behaviour: with only its executables (`control`), seeds 1 and 2 had 12 and 13 holes, of 0.2 to 0.4 s and of 2.5 s. With an upgrade to 2f7ed6d they had 14 each, nearly all at the same faults, and none at an upgraded subscriber. |
 
 ## Contradictions between documents
 
