@@ -11,7 +11,7 @@
 - **Tried:** Taking a held backup's last record from `POSITION`. A relay on the way does not know those records, so their fetch waited without end (seed 651).
 - **Cost:** If a break hides a stall, or the main source restarts, within one retention after a backup's origin has died, the main source waits for the rest of that retention. It loses no frame.
 - **Rejected:** Continuing at once, and inserting the backup's frames on its return. That puts a lesser source on air beside a healthy one, with pictures up to 10 s old.
-- **Open:** A backup that begins while its origin is cut off is not awaited, because the subscriber does not know it. It is reported only if it never starts. No fix was tried.
-  `backup_that_begins_while_it_is_cut_off_replaces_a_stall` is expected to fail.
+- **An unknown backup:** One that begins while its origin is cut off cannot be awaited, so it is inserted late after all (bug 238). Its first announcement makes the delivered epoch list its stalls since that backup's start.
+  `backup_that_begins_while_it_is_cut_off_replaces_a_stall` was expected to fail until then.
 - **Tests:** In `hidden_stalls::`, `backup_whose_route_returns_last_replaces_the_outage_of_the_main_source` (38 of 54 cases failed before), `backup_whose_route_does_not_return_is_reported` (9 of 12)
   and `backup_replaces_an_outage_within_one_of_its_groups` (9 of 9).

@@ -7,7 +7,7 @@ use trackmesh_proto::{Epoch, Timestamp};
 use super::delivery::{Delivery, Track};
 use super::loss::Loss;
 use super::network::{FAILOVER_TIME, subtract_duration};
-use super::source::RECOVERY_TIMEOUT;
+use super::source::{MIN_PAUSE, RECOVERY_TIMEOUT};
 use super::{CheckResult, Context, Position, Publication};
 use crate::millis;
 
@@ -146,6 +146,33 @@ impl Track<'_> {
             let is_retained = other.stopped_at.is_some_and(|time| now < time + 2 * conditions.retention);
             other.is_finished && is_due && is_retained && !is_final(other.epoch)
         })
+    }
+
+    /// Returns whether another source has an undelivered frame that a fault on its path had hidden, from a time at
+    /// which no started epoch has a delivered one. This epoch may yield for its delivery, or for its gap.
+    pub fn has_missed_backup(&self, started_epochs: &StartedEpochs, delivery: &Delivery) -> bool {
+        let is_replaced = |time: Timestamp| {
+            let (start, end) = (subtract_duration(time, MIN_PAUSE), time + MIN_PAUSE);
+            started_epochs.iter().copied().chain([(self.publication, delivery)]).any(
+                |(publication, delivery)| {
+                    let frames = &publication.frames
+                        [publication.frames.partition_point(|frame| frame.written_at < start)..];
+                    let mut frames = frames.iter().take_while(|frame| frame.written_at < end);
+                    frames.any(|frame| delivery.iter_ranges().any(|range| range.contains(&frame.position)))
+                },
+            )
+        };
+        self.iter_alternatives().filter(|other| other.publication.source != self.publication.source).any(
+            |other| {
+                let started = started_epochs.iter().find(|entry| entry.0.epoch == other.publication.epoch);
+                other.publication.frames.iter().any(|frame| {
+                    started.is_none_or(|(_, delivery)| frame.position >= delivery.cursor)
+                        && (self.covered_since..delivery.progress_at).contains(&frame.written_at)
+                        && !is_replaced(frame.written_at)
+                        && !other.get_paths().is_undisturbed(frame.written_at..self.context.now)
+                })
+            },
+        )
     }
 
     /// A live epoch yields only to a higher rank or because it stalls. A stopped one first delivers its tail.

@@ -10,7 +10,7 @@ use super::network::Period;
 use crate::millis;
 
 /// A source that writes more often than this never counts as stalled. The margin to 400 ms is for jitter.
-const MIN_PAUSE: Duration = millis(300);
+pub(super) const MIN_PAUSE: Duration = millis(300);
 /// A source is stalled after this many of its usual intervals without a record.
 const STALL_INTERVAL_COUNT: u32 = 3;
 /// A source has a usual interval after this many bursts of writes. Until then, it may be a catalog.

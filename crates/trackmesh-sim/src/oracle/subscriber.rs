@@ -120,10 +120,12 @@ impl SubscriberModel {
             return Ok(());
         }
         ensure!(self.active_epochs.get(path) == Some(&epoch), "event without a start", "{path} {epoch}");
-        let has_missed_epoch = matches!(event, Event::TrackEnded { .. })
-            && track.has_missed_epoch(&self.list_started_epochs(&track), |epoch| {
+        let has_missed_epoch = matches!(event, Event::TrackEnded { .. }) && {
+            let started_epochs = self.list_started_epochs(&track);
+            track.has_missed_epoch(&started_epochs, |epoch| {
                 self.skipped_epochs.contains_key(&epoch) || self.finished_epochs.contains(&epoch)
-            });
+            }) || track.has_missed_backup(&started_epochs, &self.deliveries[&epoch])
+        };
         let delivery = self.deliveries.get_mut(&epoch).expect("an active epoch has a delivery");
         track.check_stall_is_reported(delivery)?;
         match event {

@@ -13,6 +13,7 @@ use crate::source_switches::{MAIN, TwoSources, check_continuity, publish_camera}
 /// Two origins with a running source each, and a viewer at the edge between them.
 struct Match {
     main: NodeId,
+    backup: NodeId,
     main_track: TrackId,
     backup_track: TrackId,
     /// The links to the edge from the main source's origin and from the backup's.
@@ -60,7 +61,7 @@ impl Match {
         let backup_track = simulation.publish_track(backup, CAMERA, pattern);
         simulation.run_for(seconds(3))?;
         let origin_links = [[main_origin, edge], [backup_origin, edge]];
-        Ok(Self { main, main_track, backup_track, origin_links, viewer_link: [edge, viewer], viewer })
+        Ok(Self { main, backup, main_track, backup_track, origin_links, viewer_link: [edge, viewer], viewer })
     }
 
     /// Stops the main source for `duration`, with 0.5 s of frames before that and 2 s after it.
@@ -265,9 +266,150 @@ fn backup_replaces_a_stall_that_ends_during_the_recovery() {
     });
 }
 
-// Bug 222 is open for a backup that the subscriber has never seen.
 #[test]
-#[should_panic(expected = "publication time without a frame")]
+fn backup_replaces_a_stall_if_both_sources_are_stalled_after_the_break() {
+    run_cases(
+        iproduct!(BREAKS, [false, true], [10, 300]),
+        |simulation, &(kind, resumes_first, group_frames)| {
+            let game = Match::start(simulation, group_frames)?;
+            kind.inject(&mut simulation.world, game.viewer_link);
+            let mut sources = [game.main, game.backup];
+            for (source, duration) in sources.into_iter().zip([millis(3_000), millis(1_700)]) {
+                simulation.set_frozen(source, true);
+                simulation.run_for(duration)?;
+            }
+            kind.repair(&mut simulation.world, game.viewer_link);
+            simulation.run_for(seconds(2))?;
+            sources.rotate_left(usize::from(!resumes_first));
+            for source in sources {
+                simulation.set_frozen(source, false);
+                simulation.run_for(millis(500))?;
+            }
+            simulation.run_for(seconds(4))?;
+            check_continuity(simulation, game.viewer)
+        },
+    );
+}
+
+/// Stalls one source for 3 s while the other is cut off from its origin, which lasts for a further `delay`.
+fn run_stall_beside_cut(
+    simulation: &mut Simulation,
+    game: &Match,
+    is_main_cut: bool,
+    delay: Duration,
+) -> Result<()> {
+    game.run_outage(simulation, Outage::Stall, seconds(2))?;
+    simulation.run_for(seconds(2))?;
+    let [main_link, backup_link] =
+        [(game.main, 0), (game.backup, 1)].map(|(source, index)| [source, game.origin_links[index][0]]);
+    let (cut_link, stalled) = if is_main_cut { (main_link, game.backup) } else { (backup_link, game.main) };
+    Break::Silent.inject(&mut simulation.world, cut_link);
+    simulation.run_for(seconds(1))?;
+    simulation.set_frozen(stalled, true);
+    simulation.run_for(seconds(3))?;
+    simulation.set_frozen(stalled, false);
+    simulation.run_for(delay)?;
+    Break::Silent.repair(&mut simulation.world, cut_link);
+    Ok(simulation.run_for(seconds(6))?)
+}
+
+#[test]
+fn source_that_was_cut_off_from_its_origin_replaces_a_stall_of_the_other() {
+    run_cases(iproduct!([false, true], [0, 500, 3_000].map(millis)), |simulation, &(is_main_cut, delay)| {
+        let game = Match::start(simulation, 10)?;
+        run_stall_beside_cut(simulation, &game, is_main_cut, delay)?;
+        check_continuity(simulation, game.viewer)
+    });
+}
+
+#[test]
+fn source_that_returns_after_its_records_of_a_stall_have_expired_has_a_gap() {
+    run_cases(iproduct!([false, true], [11, 25].map(seconds)), |simulation, &(is_main_cut, delay)| {
+        let game = Match::start(simulation, 10)?;
+        run_stall_beside_cut(simulation, &game, is_main_cut, delay)?;
+        finish_tracks(simulation)?;
+        let track = if is_main_cut { game.main_track } else { game.backup_track };
+        ensure!(!list_gaps(simulation, game.viewer).is_empty(), "no gap was reported");
+        Reception::new(simulation, game.viewer, track)?.skip_frames_before_start().check_losses_reported()
+    });
+}
+
+#[test]
+fn common_stall_of_both_sources_inserts_no_backup() {
+    let cases = iproduct!([1_200, 3_000].map(millis), [0, 200, 5_000].map(millis), [10, 50], [false, true]);
+    run_cases(cases, |simulation, &(duration, offset, group_frames, has_break)| {
+        let game = Match::start(simulation, group_frames)?;
+        if has_break {
+            Break::Reset.inject(&mut simulation.world, game.viewer_link);
+        }
+        simulation.set_frozen(game.backup, true);
+        simulation.run_for(millis(300))?;
+        simulation.set_frozen(game.main, true);
+        simulation.run_for(duration)?;
+        simulation.set_frozen(game.main, false);
+        simulation.run_for(millis(300) + offset)?;
+        simulation.set_frozen(game.backup, false);
+        simulation.run_for(seconds(2))?;
+        if has_break {
+            Break::Reset.repair(&mut simulation.world, game.viewer_link);
+        }
+        simulation.run_for(seconds(4))?;
+        check_starts(simulation, game.viewer, &[game.main_track, game.backup_track], &[0])
+    });
+}
+
+// Bug 238 is open for a backup that does not return.
+#[test]
+#[should_panic(expected = "expected one of [\"lost\"] last")]
+fn backup_that_dies_while_it_is_cut_off_during_a_stall_is_reported() {
+    run_cases([()], |simulation, ()| {
+        let game = Match::start(simulation, 10)?;
+        game.run_outage(simulation, Outage::Stall, seconds(2))?;
+        Break::Silent.inject(&mut simulation.world, [game.backup, game.origin_links[1][0]]);
+        game.run_outage(simulation, Outage::Stall, seconds(3))?;
+        simulation.world.crash_node(game.backup);
+        simulation.run_for(seconds(30))?;
+        Reception::new(simulation, game.viewer, game.backup_track)?.check_last_transition(&["lost"])
+    });
+}
+
+#[test]
+fn backup_that_begins_while_it_is_cut_off_replaces_an_outage_without_a_break() {
+    run_cases(iproduct!(OUTAGES, [0, 3].map(seconds)), |simulation, &(outage, delay)| {
+        let viewer = run_outage_beside_unknown_backup(simulation, outage, delay)?;
+        check_continuity(simulation, viewer)
+    });
+}
+
+#[test]
+fn backup_that_begins_in_a_long_cut_has_a_gap_for_an_outage() {
+    run_cases(OUTAGES, |simulation, &outage| {
+        let viewer = run_outage_beside_unknown_backup(simulation, outage, seconds(15))?;
+        ensure!(!list_gaps(simulation, viewer).is_empty(), "no gap was reported");
+        finish_tracks(simulation)
+    });
+}
+
+/// The backup begins while its origin is cut off, which lasts until 2 s and `delay` after the main source's outage. Returns the viewer.
+fn run_outage_beside_unknown_backup(
+    simulation: &mut Simulation,
+    outage: Outage,
+    delay: Duration,
+) -> Result<NodeId> {
+    let game = Match::start(simulation, 10)?;
+    simulation.end_track(game.backup_track);
+    // The viewer forgets the ended epoch.
+    simulation.run_for(seconds(25))?;
+    Break::Silent.inject(&mut simulation.world, game.origin_links[1]);
+    publish_camera(simulation, game.backup);
+    game.run_outage(simulation, outage, seconds(3))?;
+    simulation.run_for(delay)?;
+    Break::Silent.repair(&mut simulation.world, game.origin_links[1]);
+    simulation.run_for(seconds(6))?;
+    Ok(game.viewer)
+}
+
+#[test]
 fn backup_that_begins_while_it_is_cut_off_replaces_a_stall() {
     run_cases([()], |simulation, ()| {
         let game = Match::start(simulation, 10)?;

@@ -80,6 +80,7 @@ mod publisher_backlog;
 mod publisher_exit;
 mod publisher_moves;
 mod publisher_splits;
+mod random_stalls;
 mod rare_cases;
 mod raw_publisher;
 mod recalls;

@@ -1,15 +1,18 @@
-//! Delivering a backup for the stalls that a source had while the subscriber could not follow its state, and for
-//! the time before its restart (D8).
+//! Delivering a backup for the stalls of a source that no switch has covered, and for the time before its restart (D8).
+//! Any other source of the path is a backup, whatever its rank.
 //!
 //! The delivery pauses before the first record after a stall. Once the backup's groups of that time are cached, one
 //! step switches to them and back, so that the choice between the epochs never sees the backup as selected. A backup
 //! without a route is awaited until its records expire. One that is not delivered is reported as skipped or lost.
+//! What no known backup replaces goes to [`super::late_backups`].
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::breaks::SEEK_RETRY_INTERVAL;
+use super::stall_seeks::{
+    MIN_SENDING_DURATION, Step, estimate_interval, estimate_write_time, iter_listed_stalls,
+};
 use super::{REVIEW_INTERVAL, Subscriber};
 use crate::context::Context;
 use crate::interest::Availability;
@@ -19,11 +22,9 @@ use crate::subscriber::delivery::{Delivery, HolePolicy};
 use crate::subscriber::epochs::Progress;
 use crate::subscriber::feed::Feed;
 use crate::timer::Timer;
-use crate::wire::{JoinPoint, Query, QueryBody, SeekTarget};
-use crate::{EndReason, GapReason, Scope, Seq, Timestamp};
+use crate::wire::{JoinPoint, Query};
+use crate::{EndReason, GapReason, Seq, Timestamp};
 
-/// Distinguishes the `query_id` of these `SEEK`s from a send time.
-const QUERY_ID_OFFSET: u64 = 1 << 61;
 /// A shorter part of a stall gets no backup of its own.
 const MIN_REMAINDER: Duration = Duration::from_millis(250);
 /// Bounds the search for a backup.
@@ -34,28 +35,28 @@ const MAX_SEARCHED_EPOCHS: usize = 16;
 pub(super) struct MissedStalls {
     /// `None` until they are listed.
     stalls: Option<VecDeque<Stall>>,
-    /// Whether `stalls` has only the time before the epoch's first record, so that the listing is still to come.
-    is_unlisted: bool,
+    /// The `start_time` of a further listing, which follows the replacement of `stalls`.
+    next_start_time: Option<Timestamp>,
     /// The path is delivered up to this time, so that earlier stalls are not listed.
     start_time: Timestamp,
-    /// That of the listing, by which its times may be late.
-    round_trip: Duration,
     step: Step,
 }
 
 /// A stall, or a part of one that is still to be replaced.
 #[derive(Clone, Debug, Default)]
-struct Stall {
-    /// The stalled epoch's first record after it.
-    next_seq: Seq,
-    period: Range<Timestamp>,
+pub(super) struct Stall {
+    /// The stalled epoch's first record after it, or `None` once it waits for a late backup.
+    pub next_seq: Option<Seq>,
+    pub period: Range<Timestamp>,
+    /// That of the listing, by which `period` may be late.
+    round_trip: Duration,
     /// The backups that have no records from `period`, or could not be fetched.
-    excluded_ids: Vec<TrackId>,
+    pub excluded_ids: Vec<TrackId>,
 }
 
 impl Stall {
-    fn new(next_seq: Seq, period: Range<Timestamp>) -> Self {
-        Self { next_seq, period, excluded_ids: Vec::new() }
+    pub fn new(next_seq: Seq, period: Range<Timestamp>) -> Self {
+        Self { next_seq: Some(next_seq), period, ..Self::default() }
     }
 
     /// Returns its part within `period`.
@@ -69,48 +70,19 @@ impl Stall {
     }
 }
 
-#[derive(Debug, Default)]
-struct Step {
-    started_at: Timestamp,
-    retry_at: Timestamp,
-    backup: Option<TrackId>,
-    /// The backup's groups that were open at the start and at the end of the stall.
-    bounds: [Option<JoinPoint>; 2],
-    /// The backup's own stalls since the first of them.
-    backup_stalls: Vec<Stall>,
-}
-
 impl MissedStalls {
     fn new(now: Timestamp, start_time: Timestamp) -> Self {
         Self { start_time, step: Step::new(now), ..Self::default() }
     }
 }
 
-impl Step {
-    fn new(now: Timestamp) -> Self {
-        Self { started_at: now, ..Self::default() }
-    }
-
-    fn get_query_id(&self, index: usize) -> u64 {
-        QUERY_ID_OFFSET + 2 * self.started_at.as_micros() + index as u64
-    }
-
-    /// Seeks each of `times` in track `id`, unless it has done so recently.
-    fn send_seeks(&mut self, context: &mut Context, feed: &Feed, id: TrackId, times: &[Timestamp]) {
-        let Some(slot) = feed.find_supplier(id).filter(|_| context.now >= self.retry_at) else { return };
-        self.retry_at = context.now + SEEK_RETRY_INTERVAL;
-        for (index, time) in times.iter().enumerate() {
-            let target = SeekTarget::Age(context.now.duration_since(*time));
-            let body = QueryBody::Seek { path: feed[id].path.clone(), epoch: feed[id].epoch, target };
-            context.try_send_message(slot, Query::new(self.get_query_id(index), Scope::ANY, body).into());
-        }
-    }
-}
-
-/// Iterates over some epochs of the path of track `id` that belong to lesser sources.
+/// Iterates over some epochs of the path of track `id` that belong to other sources.
 fn iter_backups(feed: &Feed, id: TrackId) -> impl Iterator<Item = TrackId> {
     let epochs = feed.get_store().get_index().iter_epochs(&feed[id].path).take(MAX_SEARCHED_EPOCHS);
-    epochs.filter(move |other| feed[*other].metadata.source < feed[id].metadata.source)
+    let source = feed[id].metadata.source;
+    epochs.filter(move |other| {
+        feed[*other].metadata.source < source || feed[*other].metadata.source.id != source.id
+    })
 }
 
 /// Iterates over some earlier epochs of the source of track `id` that are still running. They share its stalls, so
@@ -136,14 +108,50 @@ impl Subscriber {
     /// Follows the return of the route or the source of the delivered epoch `id`.
     pub(super) fn start_stall_recovery(&mut self, context: &Context, feed: &Feed, id: TrackId) {
         let subscription = &self.subscriptions[&id];
+        // The break may have begun before the first record of this delivery.
+        let switched_at = self.tombstones.get_delivered_until(&feed[id].path).unwrap_or_default();
+        let start_time = subscription.get_delivered_until().max(switched_at);
         if feed[id].path_id.is_some()
             && feed.get_max_lag().is_none()
             && subscription.is_delivering()
-            && subscription.get_delivered_until() > Timestamp::ZERO
-            && context.now >= subscription.get_delivered_until() + MIN_PAST_STALL
+            && start_time > Timestamp::ZERO
+            && context.now >= start_time + MIN_PAST_STALL
             && iter_backups(feed, id).next().is_some()
         {
-            self.missed_stalls.insert(id, MissedStalls::new(context.now, subscription.get_delivered_until()));
+            // Its questions may have been lost.
+            self.missed_stalls.entry(id).and_modify(|recovery| recovery.step = Step::new(context.now));
+            self.request_listing(context.now, id, start_time);
+        }
+    }
+
+    /// Lists the stalls of the delivered epoch `id` since `start_time`, after those that are being replaced.
+    pub(super) fn request_listing(&mut self, now: Timestamp, id: TrackId, start_time: Timestamp) {
+        let recovery = self.missed_stalls.entry(id).or_insert_with(|| MissedStalls::new(now, start_time));
+        if recovery.stalls.is_none() && recovery.step.retry_at == Timestamp::ZERO {
+            recovery.start_time = recovery.start_time.min(start_time);
+        } else {
+            recovery.next_start_time = Some(start_time.min(recovery.next_start_time.unwrap_or(start_time)));
+        }
+    }
+
+    /// Precedes the delivery of the records of epoch `id` that have just arrived. The first after a stall would advance
+    /// `delivered_until` past that stall, long before the route shows its end.
+    pub(super) fn check_stall_end(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        let (now, Some(subscription)) = (context.now, self.subscriptions.get_mut(&id)) else { return };
+        let Progress::Delivering(delivery) = &subscription.progress else { return };
+        if subscription.state != Availability::Stalled || !delivery.has_live_record(&feed[id]) {
+            return;
+        }
+        let previous_arrival = std::mem::replace(&mut subscription.stalled_arrival_at, now);
+        // A running successor continues from `max_delivered_until`.
+        if now < previous_arrival + MIN_PAST_STALL || delivery.max_delivered_until.is_some() {
+            return;
+        }
+        if let Some(start_time) = self.find_recovery_start(context, feed, id)
+            && self.needs_listing(now, feed, id, start_time)
+        {
+            self.request_listing(now, id, start_time);
+            self.advance_stall_recovery(context, feed, id);
         }
     }
 
@@ -159,17 +167,15 @@ impl Subscriber {
             Progress::Seeking { .. } => return,
             Progress::Due(due_start) => due_start.seq.min(start.seq),
             Progress::Lost(delivery) => delivery.get_cursor(),
+            // Its publisher may be unreachable, and its next record starts a recovery.
+            Progress::Superseded(delivery) if feed.get_availability(id) == Availability::Stalled => {
+                delivery.get_cursor().max(start.seq)
+            }
             _ => start.seq,
         };
         if let Some(time) = self.find_recovery_start(context, feed, id)
             && feed[id].known_end > start_seq + 1
-            && self.has_backup(
-                context.now,
-                feed,
-                id,
-                &Stall::new(start_seq, time..context.now),
-                2 * MIN_PAST_STALL,
-            )
+            && self.needs_listing(context.now, feed, id, time)
         {
             self.missed_stalls.insert(id, MissedStalls::new(context.now, time));
         }
@@ -179,6 +185,15 @@ impl Subscriber {
     fn find_recovery_start(&self, context: &Context, feed: &Feed, id: TrackId) -> Option<Timestamp> {
         feed[id].path_id.filter(|_| feed.get_max_lag().is_none())?;
         self.find_delivered_until(context, feed, id).or_else(|| self.coverage.get_start(&feed[id].path))
+    }
+
+    /// Returns whether epoch `id` may have stalled since `start_time`, while another source may have been sending.
+    fn needs_listing(&self, now: Timestamp, feed: &Feed, id: TrackId, start_time: Timestamp) -> bool {
+        let is_unfinished =
+            |other| self.subscriptions.get(&other).is_some_and(|other| !other.progress.is_final());
+        (self.subscriptions[&id].may_have_resumed(now, start_time)
+            && iter_backups(feed, id).any(is_unfinished))
+            || self.has_backup(now, feed, id, &Stall::new(Seq::ZERO, start_time..now), 2 * MIN_PAST_STALL)
     }
 
     /// Returns whether `stall` exceeds `min_duration`, and a backup of epoch `id` may have records from it.
@@ -200,24 +215,29 @@ impl Subscriber {
     pub(super) fn start_restart_recovery(&mut self, context: &Context, feed: &Feed, id: TrackId) -> bool {
         let (now, started_at) = (context.now, context.now.saturating_sub(feed[id].get_age(context.now)));
         let Some(delivered_until) = self.find_recovery_start(context, feed, id) else { return false };
-        let restart = Stall::new(feed[id].metadata.first_allowed.seq, delivered_until..started_at);
+        let restart = Stall {
+            round_trip: Duration::from_millis(feed[id].max_start_error_ms.into()),
+            ..Stall::new(feed[id].metadata.first_allowed.seq, delivered_until..started_at)
+        };
         let start_time = delivered_until.max(started_at);
-        let has_predecessor = self.find_delivered_until(context, feed, id).is_some();
-        let stalls = (has_predecessor
-            && self.has_backup(now, feed, id, &restart, context.timers.unusable_timeout))
-        .then(|| VecDeque::from([restart]));
+        let stalls = match self.find_delivered_until(context, feed, id) {
+            Some(_) if self.has_backup(now, feed, id, &restart, context.timers.unusable_timeout) => {
+                Some(VecDeque::from([restart]))
+            }
+            Some(_) => {
+                self.unreplaced_stalls.insert(context, &feed[id].path, restart);
+                None
+            }
+            None => None,
+        };
         // The epoch may have stalled since its start.
-        let may_have_stalled =
-            self.has_backup(now, feed, id, &Stall::new(Seq::ZERO, start_time..now), 2 * MIN_PAST_STALL);
+        let may_have_stalled = self.needs_listing(now, feed, id, start_time);
         if stalls.is_none() && !may_have_stalled {
             return false;
         }
-        let is_unlisted = stalls.is_some() && may_have_stalled;
-        let round_trip = Duration::from_millis(feed[id].max_start_error_ms.into());
-        self.missed_stalls.insert(
-            id,
-            MissedStalls { stalls, is_unlisted, round_trip, ..MissedStalls::new(now, start_time) },
-        );
+        let next_start_time = (stalls.is_some() && may_have_stalled).then_some(start_time);
+        self.missed_stalls
+            .insert(id, MissedStalls { stalls, next_start_time, ..MissedStalls::new(now, start_time) });
         true
     }
 
@@ -229,32 +249,28 @@ impl Subscriber {
         id: TrackId,
         answer: &Query,
     ) -> bool {
-        let (now, current) = (context.now, self.get_epochs(feed, id).find_current());
-        let Some(current) = current.filter(|_| answer.query_id >= QUERY_ID_OFFSET) else { return false };
-        let Some(recovery) = self.missed_stalls.get_mut(&current) else { return false };
-        let Some(index) = (0..2).find(|index| recovery.step.get_query_id(*index) == answer.query_id) else {
+        let (now, Some(current)) = (context.now, self.get_epochs(feed, id).find_current()) else {
             return false;
         };
-        let stalls = if let QueryBody::History { stalls, .. } = &answer.body { &stalls[..] } else { &[] };
-        let stalls = stalls.iter().map(|stall| {
-            Stall::new(stall.next_seq, now.saturating_sub(stall.start_age)..now.saturating_sub(stall.end_age))
-        });
-        if recovery.step.backup == Some(id) {
-            if index == 0 && recovery.step.backup_stalls.is_empty() {
-                recovery.step.backup_stalls = stalls.collect();
+        match self.missed_stalls.get_mut(&current) {
+            Some(recovery) if recovery.step.find_query_index(answer).is_some() => {
+                if !recovery.step.handle_backup_answer(now, id, answer)
+                    && id == current
+                    && recovery.stalls.is_none()
+                {
+                    let round_trip = now.duration_since(recovery.step.started_at);
+                    let stalls = iter_listed_stalls(now, answer).map(|(next_seq, period)| {
+                        Stall { round_trip, ..Stall::new(next_seq, period) }
+                            .clamp_period(recovery.start_time..now)
+                    });
+                    let stalls = VecDeque::from_iter(stalls);
+                    recovery.start_time =
+                        stalls.iter().fold(recovery.start_time, |time, stall| time.max(stall.period.end));
+                    (recovery.stalls, recovery.step) = (Some(stalls), Step::new(now));
+                }
             }
-            if let QueryBody::History { expired_start: Some(start), .. } | QueryBody::Position { start, .. } =
-                answer.body
-            {
-                recovery.step.bounds[index].get_or_insert(start);
-            }
-        } else if id == current && recovery.stalls.is_none() {
-            let round_trip = now.duration_since(recovery.step.started_at);
-            *recovery = MissedStalls {
-                stalls: Some(stalls.map(|stall| stall.clamp_period(recovery.start_time..now)).collect()),
-                round_trip,
-                ..MissedStalls::new(now, recovery.start_time)
-            };
+            _ if self.unreplaced_stalls.handle_answer(now, feed, id, answer) => {}
+            _ => return false,
         }
         self.reconcile_epochs(context, feed, current);
         true
@@ -263,13 +279,19 @@ impl Subscriber {
     /// Takes the steps of the recovery of epoch `id` that are possible, and limits its delivery accordingly.
     pub(super) fn advance_stall_recovery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
         let Some(mut recovery) = self.missed_stalls.remove(&id) else { return };
-        while let Progress::Delivering(delivery) = &mut self.get_subscription(id).progress {
+        loop {
+            if recovery.stalls.as_ref().is_some_and(VecDeque::is_empty)
+                && let Some(time) = recovery.next_start_time.take()
+            {
+                (recovery.stalls, recovery.start_time) = (None, time.max(recovery.start_time));
+            }
+            let Progress::Delivering(delivery) = &mut self.get_subscription(id).progress else { return };
             let cursor = delivery.get_cursor();
             let is_overdue = context.now >= recovery.step.started_at + context.timers.retention / 2;
             let stall = recovery.stalls.as_ref().map(|stalls| stalls.front().cloned());
             delivery.limit = match &stall {
                 None => (!is_overdue).then_some(cursor),
-                Some(stall) => stall.as_ref().map(|stall| stall.next_seq),
+                Some(stall) => stall.as_ref().and_then(|stall| stall.next_seq),
             };
             let Some(limit) = delivery.limit else { return };
             self.advance_delivery(context, feed, id);
@@ -285,7 +307,7 @@ impl Subscriber {
                 {
                     Some(Vec::new())
                 }
-                Some(stall) => self.try_replace_stall(context, feed, id, &mut recovery, stall),
+                Some(stall) => self.try_replace_stall(context, feed, id, &mut recovery.step, stall),
                 None => {
                     recovery.step.send_seeks(context, feed, id, &[recovery.start_time]);
                     None
@@ -295,19 +317,24 @@ impl Subscriber {
                 self.missed_stalls.insert(id, recovery);
                 return context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
             };
+            let (remainders, unreplaced): (Vec<_>, Vec<_>) = remainders
+                .into_iter()
+                .partition(|stall| self.has_backup(context.now, feed, id, stall, MIN_REMAINDER));
+            unreplaced
+                .into_iter()
+                .for_each(|stall| self.unreplaced_stalls.insert(context, &feed[id].path, stall));
             *stalls = remainders.into_iter().chain(stalls.drain(1..)).collect();
-            recovery.stalls.take_if(|stalls| stalls.is_empty() && std::mem::take(&mut recovery.is_unlisted));
             recovery.step = Step::new(context.now);
         }
     }
 
     /// Returns the greatest backup of epoch `id` that can be fetched, and may have records from `period`.
-    fn find_backup(
+    pub(super) fn find_backup(
         &self,
         now: Timestamp,
         feed: &Feed,
         id: TrackId,
-        Stall { period, excluded_ids, .. }: &Stall,
+        Stall { next_seq, period, excluded_ids, .. }: &Stall,
     ) -> Option<TrackId> {
         let backups = iter_backups(feed, id).chain(iter_running_predecessors(now, feed, id, period));
         let backups = backups.filter(|other| {
@@ -320,17 +347,33 @@ impl Subscriber {
                 }
                 progress => !progress.is_final(),
             };
-            let has_long_group = subscription.is_running(track) && track.known_end > track.join.seq + 1;
+            // A greater epoch that waits for its turn delivers its past records itself.
+            let is_queued = track.get_rank() > feed[id].get_rank()
+                && subscription.progress.is_waiting()
+                && subscription.pinned_join_time == Timestamp::ZERO;
+            let min_duration = match next_seq {
+                None => MIN_SENDING_DURATION,
+                // The end of its own stall will show for how long it was sending.
+                _ if subscription.state == Availability::Stalled && !track.is_ended => MIN_REMAINDER,
+                _ => Duration::ZERO,
+            };
+            // A held route does not show a stall.
+            let has_long_group = subscription.is_running(track)
+                && track.known_end > track.join.seq + 1
+                && estimate_write_time(now, track, track.known_end)
+                    .is_none_or(|time| time > period.start + min_duration);
             has_unread_records
+                && !is_queued
                 && !excluded_ids.contains(other)
                 && feed.get_availability(*other).to_announced_state().is_some()
-                && now.saturating_sub(track.get_age(now)) < period.end
-                && (track.get_join_time(now) > period.start || has_long_group)
+                && now.saturating_sub(track.get_age(now)) + min_duration < period.end
+                && (track.get_join_time(now) > period.start + min_duration || has_long_group)
+                && (next_seq.is_some() || self.may_deliver_late(now, feed, id, *other))
         });
         backups.max_by_key(|other| feed[*other].get_rank())
     }
 
-    /// Iterates over the backups of epoch `id` that may have records from `period`, each with the loss of its route.
+    /// Iterates over the lesser backups of epoch `id` that may have records from `period`, each with the loss of its route.
     fn iter_cut_off_backups(
         &self,
         now: Timestamp,
@@ -340,7 +383,9 @@ impl Subscriber {
     ) -> impl Iterator<Item = (TrackId, Timestamp)> {
         iter_backups(feed, id)
             .filter(move |other| {
-                !excluded_ids.contains(other) && now.saturating_sub(feed[*other].get_age(now)) < period.end
+                feed[*other].metadata.source < feed[id].metadata.source
+                    && !excluded_ids.contains(other)
+                    && now.saturating_sub(feed[*other].get_age(now)) < period.end
             })
             .filter_map(|other| {
                 Some((other, self.subscriptions.get(&other)?.find_cutoff_time(&feed[other])?))
@@ -348,67 +393,95 @@ impl Subscriber {
     }
 
     /// Delivers a backup for `stall` of epoch `id`. Returns the parts that remain for others, or `None` if it has to wait.
-    fn try_replace_stall(
+    pub(super) fn try_replace_stall(
         &mut self,
         context: &mut Context,
         feed: &mut Feed,
         id: TrackId,
-        MissedStalls { step, round_trip, .. }: &mut MissedStalls,
+        step: &mut Step,
         stall: Stall,
     ) -> Option<Vec<Stall>> {
         let (now, period) = (context.now, &stall.period);
-        let is_overdue = now >= step.started_at + context.timers.retention / 2;
+        let is_overdue = |step: &Step| now >= step.started_at + context.timers.retention / 2;
         let Some(backup) = self.find_backup(now, feed, id, &stall) else {
             let backups = Vec::from_iter(self.iter_cut_off_backups(now, feed, id, &stall));
             if backups.iter().any(|(_, cutoff_time)| now < *cutoff_time + context.timers.retention) {
                 *step = Step::new(now);
                 return None;
             }
-            if !is_overdue && feed.awaits_listing(id) {
+            if !is_overdue(step) && feed.awaits_listing(id) {
                 return None;
             }
-            backups.into_iter().for_each(|(backup, _)| self.report_missed_backup(context, feed, id, backup));
-            return Some(Vec::new());
+            backups.iter().for_each(|(backup, _)| self.report_missed_backup(context, feed, id, *backup));
+            return Some(Vec::from_iter(backups.is_empty().then_some(stall)));
         };
-        // Returns the part of `stall` within `period`, if another backup may have records from it.
-        let find_remainder = |subscriber: &Self, feed: &Feed, period| {
-            Some(stall.clamp_period(period).exclude_backup(backup))
-                .filter(|remainder| subscriber.has_backup(now, feed, id, remainder, MIN_REMAINDER))
-        };
+        let get_remainder = |period| stall.clamp_period(period).exclude_backup(backup);
         let started_at = now.saturating_sub(feed[backup].get_age(now));
-        if let Some(remainder) = find_remainder(self, feed, period.start..started_at) {
-            return Some(vec![remainder, stall.clamp_period(started_at..period.end)]);
+        let earlier_part = get_remainder(period.start..started_at);
+        if self.has_backup(now, feed, id, &earlier_part, MIN_REMAINDER) {
+            return Some(vec![earlier_part, stall.clamp_period(started_at..period.end)]);
         }
         if step.backup.replace(backup).is_some_and(|previous| previous != backup) {
             *step = Step { backup: Some(backup), ..Step::new(now) };
         }
+        let is_overdue = is_overdue(step);
         let [Some(start), Some(last)] = step.bounds else {
-            step.send_seeks(context, feed, backup, &[period.start.saturating_sub(*round_trip), period.end]);
+            step.send_seeks(
+                context,
+                feed,
+                backup,
+                &[period.start.saturating_sub(stall.round_trip), period.end],
+            );
             return is_overdue.then(|| {
                 self.report_missed_backup(context, feed, id, backup);
-                Vec::from_iter(find_remainder(self, feed, period.clone()))
+                vec![get_remainder(period.clone())]
             });
         };
         let (track, subscription) = (&feed[backup], &self.subscriptions[&backup]);
-        let first_seq = match &subscription.progress {
-            Progress::Lost(delivery) | Progress::Superseded(delivery) => start.seq.max(delivery.get_cursor()),
-            _ => start.seq,
+        let delivery = match &subscription.progress {
+            Progress::Lost(delivery) | Progress::Superseded(delivery) => Some(delivery),
+            _ => None,
         };
+        let first_seq = delivery.map_or(start.seq, |delivery| start.seq.max(delivery.get_cursor()));
+        let has_passed =
+            delivery.is_some_and(|delivery| delivery.has_passed(JoinPoint { group: last.group + 1, ..last }));
+        // The open group of a sparse track has the state before the stall, which must not follow a newer one.
+        let is_outdated = stall.next_seq.is_none()
+            && start == last
+            && estimate_interval(now, track).is_some_and(|interval| interval > MIN_SENDING_DURATION);
+        if is_outdated || step.is_backup_silent(first_seq, period) {
+            return Some(vec![get_remainder(period.clone())]);
+        }
+        // The time up to which a path is delivered can be too early by a group, and the stall is then replaced already.
+        let is_replaced = stall.next_seq.is_none()
+            && first_seq > start.seq
+            && estimate_write_time(now, track, first_seq)
+                .is_some_and(|time| time + context.timers.unusable_timeout > period.end);
+        if has_passed || is_replaced {
+            return Some(Vec::new());
+        }
         let next_group = track.log.iter_boundaries(last.seq + 1).next();
-        let end_seq = next_group.map_or(track.known_end, |(next, _)| next.seq);
-        let own_stall = step.backup_stalls.iter().filter(|own| own.next_seq > first_seq).find_map(|own| {
-            let remainder = find_remainder(self, feed, own.period.clone())?;
-            let rest =
-                Some(stall.clamp_period(own.period.end..period.end)).filter(|rest| !rest.period.is_empty());
-            Some((own.next_seq.min(end_seq), Vec::from_iter([remainder].into_iter().chain(rest))))
-        });
-        let (end_seq, remainders) = own_stall.unwrap_or_else(|| {
-            let stopped_at = if subscription.is_running(track) { now } else { track.get_join_time(now) };
-            (end_seq, Vec::from_iter(find_remainder(self, feed, stopped_at..period.end)))
-        });
+        let mut end_seq = next_group.map_or(track.known_end, |(next, _)| next.seq);
+        let stopped_at = match subscription.is_running(track) {
+            true if last.seq == track.join.seq => estimate_write_time(now, track, track.known_end)
+                .map_or(now, |time| time + MIN_SENDING_DURATION),
+            true => now,
+            false => track.get_join_time(now),
+        };
+        let (mut remainders, mut rest) = (vec![earlier_part], get_remainder(stopped_at..period.end));
+        for (next_seq, own_period) in &step.backup_stalls {
+            let remainder = get_remainder(own_period.clone());
+            let has_backup = self.has_backup(now, feed, id, &remainder, MIN_REMAINDER);
+            remainders.push(remainder);
+            if has_backup {
+                (end_seq, rest) = (end_seq.min(*next_seq), stall.clamp_period(own_period.end..period.end));
+                break;
+            }
+        }
+        remainders.push(rest);
         let is_cached = feed.fetch_range(context, backup, first_seq..end_seq);
         let is_at_limit = matches!(&self.subscriptions[&id].progress, Progress::Delivering(delivery) if delivery.is_at_limit());
-        if !is_at_limit || !(is_cached || is_overdue) {
+        if (stall.next_seq.is_some() && !is_at_limit) || !(is_cached || is_overdue) {
             return None;
         }
         // A backup that ended before the stall has only its end record left.

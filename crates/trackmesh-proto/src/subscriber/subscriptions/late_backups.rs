@@ -1,0 +1,166 @@
+//! Delivering a backup for a stall that the delivery has passed, because the backup was cut off from its origin or
+//! unknown at that time (D8).
+//!
+//! Nothing tells such a backup from one that has frozen or crashed, so the delivery does not wait for it. The stall is
+//! remembered instead, until an epoch turns out to have records from it.
+
+use super::missed_stalls::Stall;
+use super::stall_seeks::Step;
+use super::{REVIEW_INTERVAL, Subscriber};
+use crate::collections::HashMap;
+use crate::context::Context;
+use crate::interest::Availability;
+use crate::stall_detector::MIN_PAST_STALL;
+use crate::store::TrackId;
+use crate::subscriber::epochs::Progress;
+use crate::subscriber::feed::Feed;
+use crate::timer::Timer;
+use crate::wire::Query;
+use crate::{Path, Seq, Timestamp};
+
+/// Bounds the stalls of one path. The oldest is dropped.
+const MAX_UNREPLACED_STALLS: usize = 16;
+
+/// For each path: the recent periods from which no epoch has been delivered.
+#[derive(Debug, Default)]
+pub(super) struct UnreplacedStalls {
+    paths: HashMap<Path, PathStalls>,
+    next_expiry_at: Timestamp,
+}
+
+#[derive(Debug, Default)]
+struct PathStalls {
+    /// Sorted, and disjoint.
+    stalls: Vec<Stall>,
+    /// The replacement of the stall that starts at this time.
+    step: Option<(Timestamp, Step)>,
+}
+
+impl UnreplacedStalls {
+    pub fn insert(&mut self, context: &Context, path: &Path, mut stall: Stall) {
+        if stall.period.end < stall.period.start + MIN_PAST_STALL {
+            return;
+        }
+        if context.now >= self.next_expiry_at {
+            let min_end = context.now.saturating_sub(context.timers.tombstone_duration);
+            self.paths.retain(|_, entry| entry.stalls.last().is_some_and(|last| last.period.end > min_end));
+            self.next_expiry_at = context.now + context.timers.retention;
+        }
+        let stalls = &mut self.paths.entry(path.clone()).or_default().stalls;
+        stalls
+            .retain(|other| other.period.end <= stall.period.start || stall.period.end <= other.period.start);
+        stall.next_seq = None;
+        stalls.insert(stalls.partition_point(|other| other.period.start < stall.period.start), stall);
+        stalls.drain(..stalls.len().saturating_sub(MAX_UNREPLACED_STALLS));
+    }
+
+    /// Follows the return of the source of epoch `id`, which may have more records than it had when it was asked.
+    pub fn include_backup(&mut self, feed: &Feed, id: TrackId) {
+        let stalls = self.paths.get_mut(&feed[id].path).into_iter().flat_map(|entry| &mut entry.stalls);
+        stalls.for_each(|stall| stall.excluded_ids.retain(|other| *other != id));
+    }
+
+    /// Handles an answer about track `id`. Returns false if its question was not for a late backup.
+    pub fn handle_answer(&mut self, now: Timestamp, feed: &Feed, id: TrackId, answer: &Query) -> bool {
+        let step = self.paths.get_mut(&feed[id].path).and_then(|entry| entry.step.as_mut());
+        step.is_some_and(|(_, step)| step.handle_backup_answer(now, id, answer))
+    }
+}
+
+impl Subscriber {
+    /// Returns whether `backup` may interrupt the delivered epoch `id`. One of the same source may not, nor one that has
+    /// had a notice. An ended one never follows a later one.
+    pub(super) fn may_deliver_late(&self, now: Timestamp, feed: &Feed, id: TrackId, backup: TrackId) -> bool {
+        let is_unreported = match &self.subscriptions[&backup].progress {
+            Progress::Superseded(delivery) => delivery.loss.is_none(),
+            progress => {
+                matches!(progress, Progress::Candidate | Progress::Joinable { .. } | Progress::Due(_))
+            }
+        };
+        is_unreported
+            && feed[backup].metadata.source != feed[id].metadata.source
+            && self.subscriptions[&backup].unreachable_at.is_none()
+            && !self.has_ended_before_started_epoch(now, feed, backup)
+    }
+
+    fn has_ended_before_started_epoch(&self, now: Timestamp, feed: &Feed, id: TrackId) -> bool {
+        let follows_end = |other: TrackId| {
+            now.saturating_sub(feed[other].get_age(now)) >= feed[id].get_join_time(now)
+                && self.subscriptions.get(&other).is_some_and(|other| other.progress.has_started())
+        };
+        feed[id].is_ended && feed.get_store().get_index().iter_epochs(&feed[id].path).any(follows_end)
+    }
+
+    /// Iterates over the unreplaced stalls of the path of the delivered epoch `id` that have a backup by now, each with
+    /// its index and that backup.
+    fn iter_replaceable_stalls(
+        &self,
+        now: Timestamp,
+        feed: &Feed,
+        id: TrackId,
+    ) -> impl Iterator<Item = (usize, TrackId)> {
+        let path = &feed[id].path;
+        let stalls = self.unreplaced_stalls.paths.get(path).into_iter().flat_map(|entry| &entry.stalls);
+        stalls
+            .enumerate()
+            .filter(|(_, stall)| self.coverage.get_start(path).is_some_and(|time| time <= stall.period.start))
+            .filter_map(move |(index, stall)| Some((index, self.find_backup(now, feed, id, stall)?)))
+    }
+
+    /// Returns whether epoch `next` has yet to replace a stall, whose records its start would pass.
+    pub(super) fn is_late_backup(
+        &self,
+        now: Timestamp,
+        feed: &Feed,
+        current: TrackId,
+        next: TrackId,
+    ) -> bool {
+        self.iter_replaceable_stalls(now, feed, current).any(|(_, backup)| backup == next)
+    }
+
+    /// Interrupts the delivered epoch `id` for each unreplaced stall of its path whose backup's records are cached.
+    pub(super) fn insert_late_backups(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        while self.subscriptions[&id].is_delivering() {
+            let (now, path) = (context.now, feed[id].path.clone());
+            let found = self.iter_replaceable_stalls(now, feed, id).next();
+            let Some(entry) = self.unreplaced_stalls.paths.get_mut(&path) else { return };
+            let (step, Some((index, _))) = (entry.step.take(), found) else { return };
+            context.timer_table.set_if_earlier(Timer::Track(id), now + REVIEW_INTERVAL);
+            // A switch would remove the limit of the delivery.
+            if self.missed_stalls.contains_key(&id) {
+                return;
+            }
+            let (stall, start_time) = (entry.stalls[index].clone(), entry.stalls[index].period.start);
+            let mut step = step.filter(|step| step.0 == start_time).map_or(Step::new(now), |step| step.1);
+            let remainders = self.try_replace_stall(context, feed, id, &mut step, stall);
+            let entry = self.unreplaced_stalls.paths.get_mut(&path).expect("the entry was found");
+            let Some(remainders) = remainders else { return entry.step = Some((start_time, step)) };
+            entry.stalls.remove(index);
+            remainders.into_iter().for_each(|stall| self.unreplaced_stalls.insert(context, &path, stall));
+            self.advance_delivery(context, feed, id);
+        }
+    }
+
+    /// Follows the first announcement of epoch `id`. While it was unknown, the delivered epoch may have had no reason
+    /// to list its stalls.
+    pub(super) fn list_passed_stalls(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        let (now, Some(current)) = (context.now, self.get_epochs(feed, id).find_current()) else { return };
+        let Some(covered_since) = self.coverage.get_start(&feed[id].path) else { return };
+        let subscription = &self.subscriptions[&current];
+        let started_at = now.saturating_sub(feed[id].get_age(now));
+        let switched_at = self.tombstones.get_delivered_until(&feed[id].path).unwrap_or_default();
+        let start_time = started_at.max(switched_at).max(covered_since);
+        // A frozen publisher would not answer.
+        let is_recovering = subscription.state == Availability::Stalled
+            && now < subscription.get_last_progress() + context.timers.unusable_timeout;
+        if subscription.may_have_resumed(now, start_time)
+            && subscription.unreachable_at.is_none()
+            && (is_recovering || subscription.is_running(&feed[current]))
+            && feed.get_max_lag().is_none()
+            && self.find_backup(now, feed, current, &Stall::new(Seq::ZERO, start_time..now)) == Some(id)
+        {
+            self.request_listing(now, current, start_time);
+            self.advance_stall_recovery(context, feed, current);
+        }
+    }
+}
