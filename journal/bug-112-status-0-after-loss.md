@@ -28,5 +28,5 @@ The only choice is which run gets the wrong status. Status 1 in both would fail 
 
 A `flush` of a track that keeps running does not wait for a lag beyond the first hop. A loss that follows fails the next flush.
 
-**Tests.** `flush_reports::` and `e2e/cases/run.sh 112`. For the tombstones, they are `track_that_expires_in_an_outage_fails_a_later_flush_although_others_received_it` and `track_that_expires_in_the_break_of_a_subscriber_fails_no_flush`.
+**Tests.** `flush_reports::` and `e2e/cases/run.sh 112`. For the tombstones, they are `track_that_expires_in_an_outage_fails_a_later_flush_although_others_received_it` (30 of 60 cases failed before) and `track_that_expires_in_the_break_of_a_subscriber_fails_no_flush`.
 `subscriber_that_stays_cut_off_fails_the_flush_of_a_track_that_others_receive` and `cut_that_precedes_a_track_fails_its_flush` are expected to fail.

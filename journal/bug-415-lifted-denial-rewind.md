@@ -16,7 +16,7 @@
 at each change, and a neighbour keeps two such copies for each of 1,024 relay ids. A relay without denied or lifted prefixes sends nothing.
 
 **Tests.** In `denials::`: `rewind_into_a_longer_cache_of_the_origin_starts_after_a_lifted_denial`, `restarted_relay_serves_nothing_of_a_period_that_it_has_denied` and
-`fetch_from_a_longer_cache_of_the_origin_gets_no_group_of_a_lifted_denial`. `restarts_long_after_a_lift_lose_nothing` checks the opposite error. `e2e/cases/run.sh 415` runs real processes.
+`fetch_from_a_longer_cache_of_the_origin_gets_no_group_of_a_lifted_denial`, each of which failed without its fix. `restarts_long_after_a_lift_lose_nothing` checks the opposite error. `e2e/cases/run.sh 415` runs real processes.
 
 **Open.** A relay can serve the period if its first link is with a relay that has no copy: one that has restarted too, is new, or is older than 0.5.0. If all its neighbours have restarted, no running process knows of the lift,
 so only a file could help. A copy has 16 KiB of denied and 16 KiB of lifted prefixes, each about 500 of 20 bytes. `edge_that_restarts_with_its_only_neighbour_serves_nothing_of_the_denied_period` is expected to fail.

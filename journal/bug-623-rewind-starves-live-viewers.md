@@ -16,4 +16,4 @@ or that reader's later fetches would wait behind records that it cannot use yet.
 **Cost.** A shorter rewind, or one within 5 s of the live stream's start, delays a live viewer of the same link by up to 7 s, without a loss. A relay cannot tell it from a
 recovery, and its records are as near to their expiry.
 
-**Test.** `spare_capacity::rewind_takes_nothing_from_a_live_viewer_of_the_same_link` failed 2 of 2 cases before. `lone_rewinder_keeps_the_precedence_of_its_later_fetches` covers the reader that began with a rewind.
+**Test.** `spare_capacity::rewind_takes_nothing_from_a_live_viewer_of_the_same_link` failed 2 of 2 cases before. `lone_rewinder_keeps_the_precedence_of_its_later_fetches` covers the reader that began with a rewind, and fails without that rule.

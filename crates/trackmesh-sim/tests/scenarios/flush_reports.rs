@@ -517,65 +517,77 @@ enum Return {
     SecondOutage,
 }
 
+/// The second fault of `kind` occurs in the middle of the outage.
+fn check_return(
+    simulation: &mut Simulation,
+    &(kind, fault, has_ended, outage_seconds): &(Return, Fault, bool, u64),
+) -> Result<()> {
+    let world = &mut simulation.world;
+    let [other_edge, origin, transit, hub, edge] = add_chain(world, LinkConfig::with_delay(millis(10)));
+    let fallback = world.add_relay("fallback");
+    world.add_link(fallback, transit, LinkConfig::default());
+    world.crash_node(fallback);
+    world.add_link(edge, other_edge, LinkConfig::default());
+    world.cut_link(edge, other_edge);
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let subscriber = world.add_subscriber("subscriber", &[edge, fallback]);
+    simulation.set_interest(subscriber, &["/league"]);
+    add_viewer(simulation, transit, "/league");
+    let second_edge = simulation.world.add_relay("second-edge");
+    simulation.world.add_link(second_edge, hub, LinkConfig::default());
+    add_viewer(simulation, second_edge, "/league");
+    simulation.begin_faults();
+    simulation.oracle.conditions.allows_loss = true;
+    simulation.run_for(seconds(8))?;
+    let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+    simulation.run_for(seconds(6))?;
+    fault.inject(&mut simulation.world, [hub, edge]);
+    simulation.run_for(seconds(1))?;
+    if has_ended {
+        simulation.end_track(track);
+    }
+    simulation.run_for(seconds(outage_seconds / 2 - 1))?;
+    match kind {
+        Return::OtherHub => {
+            simulation.world.cut_link(hub, edge);
+            simulation.world.heal_link(edge, other_edge);
+        }
+        Return::RestartedHub => simulation.world.restart_node(hub),
+        Return::Fallback => {}
+        Return::SecondOutage => {
+            simulation.world.cut_link(edge, subscriber);
+            simulation.world.restart_node(edge);
+            simulation.run_for(seconds(1))?;
+            simulation.world.crash_node(edge);
+            simulation.world.heal_link(edge, subscriber);
+        }
+    }
+    simulation.run_for(seconds(outage_seconds / 2 - 1))?;
+    simulation.world.restart_node(if let Return::Fallback = kind { fallback } else { edge });
+    simulation.run_for(RETENTION)?;
+    if !has_ended {
+        simulation.end_track(track);
+    }
+    let is_flushed = flush_and_exit(simulation, publisher).is_ok();
+    let is_complete = Reception::new(simulation, subscriber, track)?.check_complete().is_ok();
+    ensure!(
+        [is_flushed, is_complete] == [outage_seconds < 10; 2],
+        "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}"
+    );
+    Ok(())
+}
+
 #[test]
 fn subscriber_that_returns_to_a_loss_on_another_path_fails_the_flush() {
     let kinds = [Return::OtherHub, Return::RestartedHub, Return::Fallback, Return::SecondOutage];
-    let cases = iproduct!(kinds, [Fault::Crash, Fault::PowerLoss], [false, true], [6, 24]);
-    run_cases(cases, |simulation, &(kind, fault, has_ended, outage_seconds)| {
-        let world = &mut simulation.world;
-        let [other_edge, origin, transit, hub, edge] = add_chain(world, LinkConfig::with_delay(millis(10)));
-        let fallback = world.add_relay("fallback");
-        world.add_link(fallback, transit, LinkConfig::default());
-        world.crash_node(fallback);
-        world.add_link(edge, other_edge, LinkConfig::default());
-        world.cut_link(edge, other_edge);
-        let publisher = world.add_publisher("publisher", &[origin]);
-        let subscriber = world.add_subscriber("subscriber", &[edge, fallback]);
-        simulation.set_interest(subscriber, &["/league"]);
-        add_viewer(simulation, transit, "/league");
-        let second_edge = simulation.world.add_relay("second-edge");
-        simulation.world.add_link(second_edge, hub, LinkConfig::default());
-        add_viewer(simulation, second_edge, "/league");
-        simulation.begin_faults();
-        simulation.oracle.conditions.allows_loss = true;
-        simulation.run_for(seconds(8))?;
-        let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
-        simulation.run_for(seconds(6))?;
-        fault.inject(&mut simulation.world, [hub, edge]);
-        simulation.run_for(seconds(1))?;
-        if has_ended {
-            simulation.end_track(track);
-        }
-        simulation.run_for(seconds(outage_seconds / 2 - 1))?;
-        match kind {
-            Return::OtherHub => {
-                simulation.world.cut_link(hub, edge);
-                simulation.world.heal_link(edge, other_edge);
-            }
-            Return::RestartedHub => simulation.world.restart_node(hub),
-            Return::Fallback => {}
-            Return::SecondOutage => {
-                simulation.world.cut_link(edge, subscriber);
-                simulation.world.restart_node(edge);
-                simulation.run_for(seconds(1))?;
-                simulation.world.crash_node(edge);
-                simulation.world.heal_link(edge, subscriber);
-            }
-        }
-        simulation.run_for(seconds(outage_seconds / 2 - 1))?;
-        simulation.world.restart_node(if let Return::Fallback = kind { fallback } else { edge });
-        simulation.run_for(RETENTION)?;
-        if !has_ended {
-            simulation.end_track(track);
-        }
-        let is_flushed = flush_and_exit(simulation, publisher).is_ok();
-        let is_complete = Reception::new(simulation, subscriber, track)?.check_complete().is_ok();
-        ensure!(
-            [is_flushed, is_complete] == [outage_seconds < 10; 2],
-            "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}"
-        );
-        Ok(())
-    });
+    run_cases(iproduct!(kinds, [Fault::Crash, Fault::PowerLoss], [false, true], [6, 24]), check_return);
+}
+
+// Bug 126 is open: the only relay that has seen the outage begin restarts before it can report it.
+#[test]
+#[should_panic(expected = "`is_flushed` is true, `is_complete` is false")]
+fn outage_of_an_edge_fails_the_flush_although_its_hub_restarts_early_in_it() {
+    run_cases([(Return::RestartedHub, Fault::Crash, false, 18)], check_return);
 }
 
 #[test]
