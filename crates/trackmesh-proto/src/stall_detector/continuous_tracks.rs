@@ -7,7 +7,7 @@ use crate::store::TrackId;
 use std::time::Duration;
 
 /// The timeout of a track whose history is too short. It exceeds an encoder's usual lookahead and fragment duration.
-const INITIAL_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const INITIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest one-way delay between two origins at which a common loss of a track causes no switch.
 const MAX_LATE_MARGIN: Duration = Duration::from_millis(250);
 
@@ -95,6 +95,11 @@ impl ContinuousTracks {
     /// Returns when the next track becomes late.
     pub fn find_next_late_time(&self, now: Timestamp) -> Option<Timestamp> {
         self.0.values().map(|track| track.late_at).filter(|time| now < *time).min()
+    }
+
+    /// Returns whether an overdue track has sent enough to have a timeout of its own.
+    pub fn has_lost_track(&self, now: Timestamp) -> bool {
+        self.0.values().any(|track| now >= track.deadline && track.intervals.get_timeout().is_some())
     }
 
     pub fn find_earliest_deadline(&self) -> Option<Timestamp> {

@@ -6,7 +6,7 @@ mod intervals;
 mod past_stalls;
 mod sampled_tracks;
 
-use self::continuous_tracks::ContinuousTracks;
+use self::continuous_tracks::{ContinuousTracks, INITIAL_TIMEOUT};
 use self::intervals::{IntervalHistory, MIN_INTERVAL};
 pub(crate) use self::intervals::{MIN_RECOVERY_DURATION, STALL_INTERVAL_COUNT};
 pub(crate) use self::past_stalls::MIN_PAST_STALL;
@@ -378,6 +378,18 @@ impl StallDetector {
     /// Returns whether the last [`Self::handle_timeout`] found a continuous track of the source overdue.
     pub fn has_overdue_track(&self, slot: Slot, source_id: u64) -> bool {
         self.sources.get(&(slot, source_id)).is_some_and(|source| source.track_failure.is_some())
+    }
+
+    /// Returns how old a backup must be to stall the source. If its overdue tracks have never begun, the backup may lack
+    /// them too, which shows only after [`INITIAL_TIMEOUT`]. Its tracks may begin up to one probe apart.
+    pub fn get_min_backup_age(&self, now: Timestamp, slot: Slot, source_id: u64) -> Duration {
+        let source = self.sources.get(&(slot, source_id));
+        match source
+            .is_some_and(|source| source.state.is_sending() && !source.continuous_tracks.has_lost_track(now))
+        {
+            true => INITIAL_TIMEOUT + PROBE_INTERVAL,
+            false => Duration::ZERO,
+        }
     }
 
     /// Stalls a source that has an overdue track until its next probe, because its `track` has a backup.

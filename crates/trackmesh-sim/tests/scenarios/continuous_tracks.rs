@@ -205,6 +205,63 @@ fn main_source_does_not_yield_to_a_backup_that_loses_the_same_track_later() {
     });
 }
 
+/// Starts an encoder whose audio track has no frame.
+fn start_encoder_without_audio(simulation: &mut Simulation, publisher: NodeId) -> [TrackId; 3] {
+    let tracks = TRACKS.map(|(path, pattern)| {
+        let max_frame_count = if path == TRACKS[AUDIO].0 { 0 } else { pattern.max_frame_count };
+        publish_track(simulation, publisher, path, TrackPattern { max_frame_count, ..pattern })
+    });
+    simulation.set_track_frozen(tracks[AUDIO], true);
+    tracks
+}
+
+fn check_video_starts(
+    simulation: &Simulation,
+    broadcast: &Broadcast,
+    tracks: [[TrackId; 3]; 2],
+    expected: &[usize],
+) -> Result<()> {
+    let videos = tracks.map(|tracks| tracks[VIDEO]);
+    broadcast.viewers.into_iter().try_for_each(|viewer| check_starts(simulation, viewer, &videos, expected))
+}
+
+#[test]
+fn main_source_without_audio_yields_only_to_a_young_backup_that_has_it() {
+    let cases = iproduct!(iter_main_first_layouts(), [1_000, 6_500].map(millis), [false, true]);
+    run_cases(cases, |simulation, &(layout, delay, has_audio)| {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        let main = start_encoder_without_audio(simulation, broadcast.main);
+        simulation.run_for(delay)?;
+        let backup = match has_audio {
+            true => TRACKS.map(|(path, pattern)| publish_track(simulation, broadcast.backup, path, pattern)),
+            false => start_encoder_without_audio(simulation, broadcast.backup),
+        };
+        simulation.run_for(seconds(7))?;
+        check_video_starts(
+            simulation,
+            &broadcast,
+            [main, backup],
+            if has_audio { &[MAIN, BACKUP] } else { &[MAIN] },
+        )
+    });
+}
+
+// Bug 709 is open for a track that the main source has had.
+#[test]
+#[should_panic(expected = "the main source has yielded")]
+fn main_source_that_has_lost_its_audio_does_not_yield_to_a_new_backup_without_audio() {
+    run_cases(iter_main_first_layouts(), |simulation, &layout| {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        let main = run_encoder(simulation, broadcast.main)?;
+        simulation.set_track_frozen(main[AUDIO], true);
+        simulation.run_for(seconds(3))?;
+        let backup = start_encoder_without_audio(simulation, broadcast.backup);
+        simulation.run_for(seconds(7))?;
+        check_video_starts(simulation, &broadcast, [main, backup], &[MAIN])
+            .map_err(|error| error.context("the main source has yielded"))
+    });
+}
+
 #[test]
 fn backup_with_a_lost_track_replaces_an_encoder_that_freezes_before_it_has_a_history() {
     run_cases(iter_main_first_layouts(), |simulation, &layout| {

@@ -87,7 +87,7 @@ impl Forwarder {
         let Supply { store, stall_detector, .. } = &mut self.supply;
         for id in stall_detector.select_probed_tracks(context, store, slot, source_id) {
             if self.supply.stall_detector.has_overdue_track(slot, source_id)
-                && self.has_backup(context, id, &failed_sources)
+                && self.has_backup(context, slot, id, &failed_sources)
             {
                 if self.supply.stall_detector.is_split(slot) {
                     context.try_send_message(slot, SessionMessage::Yield { source_id });
@@ -115,10 +115,19 @@ impl Forwarder {
     }
 
     /// Returns whether a lesser source, other than `failed_sources`, has a live or held epoch of the path of track `id`.
-    fn has_backup(&self, context: &mut Context, id: TrackId, failed_sources: &BTreeSet<Source>) -> bool {
+    fn has_backup(
+        &self,
+        context: &mut Context,
+        slot: Slot,
+        id: TrackId,
+        failed_sources: &BTreeSet<Source>,
+    ) -> bool {
         let (store, scope) = (&self.supply.store, Scope::ANY.with_class(InterestClass::ROUTES_ONLY));
+        let min_age =
+            self.supply.stall_detector.get_min_backup_age(context.now, slot, store[id].metadata.source.id);
         self.list_running_epochs(context, &store[id].path).into_iter().any(|backup| {
             store[backup].metadata.source < store[id].metadata.source
+                && store[backup].get_age(context.now) >= min_age
                 && !failed_sources.contains(&store[backup].metadata.source)
                 && self.supply.get_availability(backup, scope) >= Availability::Held
         })
