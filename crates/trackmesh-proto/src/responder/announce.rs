@@ -86,6 +86,13 @@ impl Responder {
     ) {
         match self.cursors.get(id) {
             Some(cursor) if !cursor.needs_announcement(track, scope, state) => return,
+            Some(cursor) if scope.has_records() => {
+                if let (Some(RouteState::Live), RouteState::Stalled)
+                | (Some(RouteState::Held), RouteState::Live) = (cursor.routes.get(scope), state)
+                {
+                    self.switched_routes.insert((id, scope));
+                }
+            }
             None if track.is_ended || state == RouteState::Detached => {
                 if self.stopped_tracks.len() < self.policy.max_routes {
                     self.stopped_tracks.insert(id);
@@ -147,6 +154,7 @@ impl Responder {
         if !self.listings.has_output() {
             self.scheduled_epochs.clear();
             self.stopped_tracks.clear();
+            self.switched_routes.clear();
         }
         context.budget.spend(Work::Visit, visit_count);
         context
@@ -198,6 +206,10 @@ impl Responder {
                 && scope.has_records();
             let availability = if has_expired { Availability::Detached } else { availability };
             let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(scope));
+            // A switch that was undone in the queue is announced as a stall, or the peer would ask for no backup (D8).
+            let has_switched_back = self.switched_routes.remove(&(id, scope))
+                && old_state.is_some_and(|state| availability.to_announced_state() == Some(state));
+            let availability = if has_switched_back { Availability::Stalled } else { availability };
             if availability == Availability::Gone && old_state.is_none() {
                 self.write_unannounced_denial(provider, id, scope, output.batch);
             }
@@ -261,7 +273,7 @@ impl Responder {
             }
             self.set_route(context.now, track, entry, scope, Some(state));
             self.uncovered_paths.record_activation(provider.get_store().get_index(), scope, &track.path);
-            if has_expired {
+            if has_expired || has_switched_back {
                 self.listings.insert_changed_track(id);
             }
         }

@@ -86,6 +86,8 @@ pub(crate) struct Responder {
     scheduled_epochs: BTreeSet<(PathId, TrackId)>,
     /// The tracks that have ended or become detached while their first announcement is scheduled.
     stopped_tracks: BTreeSet<TrackId>,
+    /// The routes whose stall, or whose change from held to live, is still to be announced.
+    switched_routes: BTreeSet<(TrackId, Scope)>,
     cursors: TrackMap<Cursor>,
     /// The first skipped record of each cursor that has sent only gaps since. Only the status reads it.
     skip_starts: BTreeMap<TrackId, Seq>,
@@ -225,6 +227,7 @@ impl Responder {
             listings,
             scheduled_epochs: BTreeSet::new(),
             stopped_tracks: BTreeSet::new(),
+            switched_routes: BTreeSet::new(),
             skip_starts: BTreeMap::new(),
             repair_waits: BTreeMap::new(),
             held_fetches: Default::default(),

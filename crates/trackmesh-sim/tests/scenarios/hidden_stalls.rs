@@ -23,14 +23,14 @@ struct Match {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Outage {
+pub enum Outage {
     Stall,
     End,
     Crash,
 }
 
 impl Outage {
-    fn stop_source(self, simulation: &mut Simulation, publisher: NodeId, track: TrackId) {
+    pub fn stop_source(self, simulation: &mut Simulation, publisher: NodeId, track: TrackId) {
         match self {
             Self::Stall => simulation.set_frozen(publisher, true),
             Self::End => simulation.end_track(track),
@@ -38,7 +38,7 @@ impl Outage {
         }
     }
 
-    fn resume_source(self, simulation: &mut Simulation, publisher: NodeId) {
+    pub fn resume_source(self, simulation: &mut Simulation, publisher: NodeId) {
         match self {
             Self::Stall => simulation.set_frozen(publisher, false),
             Self::End | Self::Crash => _ = publish_camera(simulation, publisher),
@@ -74,7 +74,7 @@ impl Match {
     }
 }
 
-const OUTAGES: [Outage; 3] = [Outage::Stall, Outage::End, Outage::Crash];
+pub const OUTAGES: [Outage; 3] = [Outage::Stall, Outage::End, Outage::Crash];
 
 #[test]
 fn backup_whose_route_returns_last_replaces_the_outage_of_the_main_source() {

@@ -45,6 +45,7 @@ mod interest_monitor;
 mod isolated_listings;
 mod isolation;
 mod join_times;
+mod lagging_switches;
 mod large_edit_storms;
 mod large_moves;
 mod large_unpark;
