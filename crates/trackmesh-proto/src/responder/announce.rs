@@ -211,7 +211,7 @@ impl Responder {
                 && old_state.is_some_and(|state| availability.to_announced_state() == Some(state));
             let availability = if has_switched_back { Availability::Stalled } else { availability };
             if availability == Availability::Gone && old_state.is_none() {
-                self.write_unannounced_denial(provider, id, scope, output.batch);
+                self.write_unannounced_denial(context, provider, id, scope, output.batch);
             }
             let Some(state) = availability.to_announced_state().filter(|state| {
                 entry.is_none_or(|entry| self.cursors[entry].needs_announcement(track, scope, *state))
@@ -281,7 +281,7 @@ impl Responder {
         let Some(entry) = entry else { return };
         for (scope, availability) in remaining {
             if self.try_withdraw_route(context, provider, entry, scope, availability) {
-                self.write_denial(track, scope, output.batch);
+                self.write_denial(provider.get_store(), id, scope, output.batch);
                 output.write_message(track.alias, TrackMessage::Withdraw { scope, alias: track.alias });
             }
         }

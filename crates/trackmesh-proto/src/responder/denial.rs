@@ -1,13 +1,14 @@
 //! Withholding the tracks below denied prefixes, whatever the peer's interest.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{Responder, TrackProvider};
 use crate::batch::Batch;
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::store::{Track, TrackId, TrackStore};
-use crate::wire::{GapRange, JoinPoint, Resume, SessionMessage};
+use crate::store::{TrackId, TrackStore};
+use crate::wire::{GapRange, JoinPoint, Query, QueryBody, Resume, SessionMessage, Tombstone};
 use crate::{GapReason, OriginId, Path, PrefixSet, Scope, Seq};
 
 /// The tracks that one peer may not have.
@@ -30,13 +31,21 @@ impl Responder {
         store.get_first_allowed(id, self.policy.names_origins)
     }
 
-    /// Returns whether track `id` is denied, or had ended when its denial was lifted.
+    /// Returns whether track `id` had ended when its denial was lifted, and the peer is no neighbour. A neighbour gets
+    /// such a route, without a frame, so that it can name the track to its clients.
+    #[inline]
+    fn is_withheld_after_lift(&self, store: &TrackStore, id: TrackId) -> bool {
+        store[id].is_ended
+            && !self.policy.names_origins
+            && self.get_first_allowed(store, id).seq >= store[id].join.seq.max(Seq(1))
+    }
+
+    /// Returns whether track `id` gets no route, because of a present or a lifted denial.
     #[inline]
     pub fn is_withheld(&self, store: &TrackStore, id: TrackId, scope: Scope) -> bool {
-        let track = &store[id];
-        self.is_denied(scope, &track.path)
+        self.is_denied(scope, &store[id].path)
             || (scope.has_records() && store.is_lift_pending(id, self.policy.names_origins))
-            || (track.is_ended && self.get_first_allowed(store, id).seq >= track.join.seq.max(Seq(1)))
+            || self.is_withheld_after_lift(store, id)
     }
 
     /// Returns the gap that replaces the record `seq` of track `id`, if a lifted denial withholds it.
@@ -80,28 +89,43 @@ impl Responder {
         }
     }
 
-    /// Writes `DENY` to a neighbour in place of an announcement, because it may know the track from an earlier origin.
+    /// Writes what replaces the announcement of a withheld track. A neighbour gets `DENY`, because it may know the track
+    /// from an earlier origin. After the lift, a subscriber gets the tombstone of a track that had ended (P4).
     pub(super) fn write_unannounced_denial(
         &self,
+        context: &Context,
         provider: &impl TrackProvider,
         id: TrackId,
         scope: Scope,
         batch: &mut Batch<'_>,
     ) {
-        let track = &provider.get_store()[id];
-        if self.policy.names_origins
-            && self.is_denied(scope, &track.path)
-            && self.state.get_interest().get(scope).covers(&track.path)
-            && provider.get_availability(id, scope) != Availability::Gone
+        let (store, track) = (provider.get_store(), &provider.get_store()[id]);
+        let is_requested = || {
+            self.state.get_interest().get(scope).covers(&track.path)
+                && provider.get_availability(id, scope) != Availability::Gone
+        };
+        if self.is_denied(scope, &track.path) {
+            if self.policy.names_origins && is_requested() {
+                self.write_denial(store, id, scope, batch);
+            }
+        } else if self.policy.reports_denials
+            && scope.has_records()
+            && self.is_withheld_after_lift(store, id)
+            && is_requested()
         {
-            self.write_denial(track, scope, batch);
+            let entries = vec![Tombstone::from_track(context.now, track)];
+            let body = QueryBody::Tombstones { entries, next_cursor: 0, complete_age: Duration::ZERO };
+            batch.write_session_message(Query::new(0, Scope::ANY, body).into());
         }
     }
 
     /// Precedes a `WITHDRAW`, and writes `DENY` if its cause is a denial here or upstream.
-    pub(super) fn write_denial(&self, track: &Track, scope: Scope, batch: &mut Batch<'_>) {
+    pub(super) fn write_denial(&self, store: &TrackStore, id: TrackId, scope: Scope, batch: &mut Batch<'_>) {
+        let track = &store[id];
+        let is_denied =
+            track.is_denied || self.is_denied(scope, &track.path) || self.is_withheld_after_lift(store, id);
         // A publisher's store has the flag too, but only relays send the message.
-        if self.policy.reports_denials && (track.is_denied || self.is_denied(scope, &track.path)) {
+        if self.policy.reports_denials && is_denied {
             let (path, epoch) = (track.path.clone(), track.epoch);
             batch.write_session_message(SessionMessage::Deny { path, epoch, is_denied: true });
         }

@@ -3,6 +3,7 @@
 use super::epochs::Progress;
 use crate::Epoch;
 use crate::Path;
+use crate::Seq;
 use crate::Timestamp;
 use crate::context::Context;
 use crate::limits::MAX_TOMBSTONES;
@@ -29,6 +30,8 @@ pub(super) struct Tombstones {
     latest_starts: BTreeMap<Path, (Epoch, EpochStart)>,
     /// For each path: the epoch whose delivery ended last, and the publication time up to which the path is delivered.
     delivered_until: BTreeMap<Path, (Epoch, Timestamp)>,
+    /// For each epoch that is denied: the least `first_allowed` that can be from the lift of that denial.
+    min_lift_seqs: BTreeMap<(Epoch, Path), Seq>,
     /// When the newest dropped tombstone was created.
     dropped_until: Option<Timestamp>,
 }
@@ -76,6 +79,7 @@ impl Tombstones {
                 self.latest_starts.remove(&path);
             }
             self.remove_delivered_until(&path, epoch);
+            self.remove_denial(&path, epoch);
             self.by_track.remove(&(epoch, path));
         }
     }
@@ -94,6 +98,20 @@ impl Tombstones {
         if self.delivered_until.get(path).is_some_and(|entry| entry.0 == epoch) {
             self.delivered_until.remove(path);
         }
+    }
+
+    /// The entry lasts at most until the tombstone of `epoch` is dropped.
+    pub fn insert_denial(&mut self, path: &Path, epoch: Epoch, min_lift_seq: Seq) {
+        self.min_lift_seqs.insert((epoch, path.clone()), min_lift_seq);
+    }
+
+    /// Returns the `min_lift_seq` of the removed entry.
+    #[inline]
+    pub fn remove_denial(&mut self, path: &Path, epoch: Epoch) -> Option<Seq> {
+        if self.min_lift_seqs.is_empty() {
+            return None;
+        }
+        self.min_lift_seqs.remove(&(epoch, path.clone()))
     }
 
     /// Returns whether the application has had an event for the track.
@@ -131,6 +149,7 @@ impl Tombstones {
         self.by_age.remove(&(entry.created_at, epoch, path.clone()));
         if entry.covered_since != Some(covered_since) {
             self.remove_delivered_until(path, epoch);
+            self.remove_denial(path, epoch);
         }
         (entry.covered_since == Some(covered_since) || entry.progress.is_final()).then_some(entry.progress)
     }

@@ -5,7 +5,7 @@ use trackmesh_proto::*;
 
 use crate::common::*;
 
-fn deny_prefixes(world: &mut World, relay: NodeId, prefixes: &[&str]) {
+pub fn deny_prefixes(world: &mut World, relay: NodeId, prefixes: &[&str]) {
     let defaults = RelayConfig::new(world.get_name(relay).parse().unwrap());
     let config = RelayConfig { denied_prefixes: parse_prefixes(prefixes), ..defaults };
     world.update_relay(relay, |core, now| core.update_config(now, config));

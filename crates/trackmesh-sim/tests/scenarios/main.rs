@@ -18,6 +18,7 @@ mod cpu_failover;
 mod cpu_overload;
 mod delayed_listings;
 mod denials;
+mod denials_in_breaks;
 mod detached_unpark;
 mod diagnostics;
 mod dialling;
