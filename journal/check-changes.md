@@ -165,4 +165,4 @@ of denied content, and since bug 543 an encoder is asked for, and so learns, the
 | Change | What is no longer checked |
 |---|---|
 | CI runs `overload-busy-cores` on a release build | Debug assertions, in that case alone. Its plan and limits are the same. |
-| "moq-transport-22 delivers every frame" | If the stock importer resets its streams at its exit, the exporter's status and the last second. Every other run is judged as before. |
+| "moq-transport-22 delivers every frame" | If the stock importer's exit aborts its tracks, the exporter's status and the last second. That is bug 579, which has its own expected failure. Every other run is judged as before. |

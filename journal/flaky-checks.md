@@ -18,12 +18,9 @@ The debug build failed 2 of 3 runs, one beside a compiler and one with stolen ti
 
 ## "moq-transport-22 delivers every frame"
 
-It failed in 2 of 320 runs of a 1 s version beside busy loops, with `remote error: code=0` from the exporter. On moq-transport, `moq import` exits without
-ending its tracks. The gateway takes a close with `NO_ERROR` as their end. But the importer's exit is a race, and sometimes resets its streams first.
-The gateway then aborts the tracks, as it must, because a reset is also how an encoder abandons one.
-
-Raw QUIC, whose close is one packet, had such resets too. The test now reads the reset in the ingest gateway's log. Only then may the exporter fail and omit
-the last second. In 391 runs, 20 had a reset, the exporter failed in 1 of them, and every frame arrived in all.
+It failed in 2 of 320 runs of a 1 s version beside busy loops, with `remote error: code=0` from the exporter. The cause is bug 579, and after the fix of bug 576
+it failed the exporter in about 1 run of 10. The test now reads the abort in the ingest gateway's log. Only then may the exporter fail and omit the last second.
+A first version accepted only `Stream(Cancel)`, and still failed 3 of 552 runs. The one whose log was kept had `Dropped`.
 
 ## Ports of the bug cases
 

@@ -11,7 +11,7 @@ import { spawnMoq, startDiamond } from "./mesh.js";
 
 // `moq` would fall back to WebSocket after a QUIC handshake of 200 ms, and on WebSocket it can exit without ending its tracks.
 process.env.MOQ_CONNECT_WEBSOCKET_ENABLED = "false";
-// The ingest gateway logs at this level that its client has reset a track's stream.
+// The ingest gateway logs at this level that its client has aborted a track.
 process.env.TRACKMESH_LOG_LEVEL = "debug";
 
 const DURATION_S = 6;
@@ -44,9 +44,9 @@ for (const version of ["moq-lite-06", "moq-transport-22"]) {
         transit.child.kill("SIGKILL");
       }
       await waitUntil("the exporter exits", () => exporter.child.exitCode !== null);
-      // On IETF the importer ends no track. It closes its session, and sometimes first resets its streams, which aborts the
-      // tracks. The exporter can then fail, and omit the last second, whose groups are open until the end of the input.
-      const isAborted = version === "moq-transport-22" && /aborted the track .* error=Stream\(Cancel\)/.test(ingest.getOutput());
+      // On IETF the importer exits without ending its tracks, and the moq crates sometimes report them as aborted instead
+      // of the close (bug 579). The exporter then fails, and may omit the last second, whose groups were open.
+      const isAborted = version === "moq-transport-22" && /aborted the track .* error=(?!Session)/.test(ingest.getOutput());
       if (isAborted) test.diagnostic("the importer has aborted its tracks");
       else assert.equal(exporter.child.exitCode, 0, exporter.getOutput());
       for (const stream of ["v", "a"]) {
