@@ -38,6 +38,8 @@ pub(crate) enum Timer {
     ClientDemand(Slot),
     /// The clients' prefixes are being compared with the origin's new claims.
     Claims(Scope),
+    /// Announcements may no longer have to wait for an origin with new claims (S3).
+    NewClaims,
     /// Listings may no longer have to wait for an upstream.
     Listings,
     /// A new upstream has taken too long to list its routes (E7).

@@ -18,6 +18,7 @@ mod lifts;
 mod link_snapshot;
 mod listing_waits;
 mod local_tracks;
+mod new_claims;
 mod origin;
 mod output;
 mod partial_seeks;

@@ -540,6 +540,7 @@ impl Role for Relay {
             Timer::Park(slot) => self.forwarder.park_routes(context, slot),
             Timer::Scan => self.forwarder.advance_scans(context),
             Timer::Claims(scope) => self.forwarder.expand_claims(context, scope),
+            Timer::NewClaims => self.forwarder.expire_new_claims(context),
             Timer::Listings => self.forwarder.examine_released_listings(context),
             Timer::Failover(scope) => {
                 self.forwarder.check_failover(context, scope);

@@ -45,6 +45,7 @@ pub(super) struct Supply {
     pub is_held: TrackColumn<bool>,
     /// Since when each scope's failover has lasted for longer than the pending timeout (E7).
     pub overdue_scopes: BTreeMap<Scope, Timestamp>,
+    pub new_claims: super::new_claims::NewClaimsByScope,
 }
 
 /// An active route from a publisher, or from its origin's upstream.
@@ -355,6 +356,11 @@ impl TrackProvider for Supply {
             && track.get_age(context.now) < context.timers.unusable_timeout
             && (track.log.get(Seq::ZERO).is_some() || is_in_flight());
         if is_whole { Seq::ZERO } else { track.join.seq }
+    }
+
+    #[inline]
+    fn awaits_earlier_epoch(&self, id: TrackId, scope: Scope) -> bool {
+        self.awaits_new_claims(id, scope) && self.get_availability(id, scope).to_announced_state().is_some()
     }
 
     fn is_synced(&self, scope: Scope, prefix: &Prefix) -> bool {

@@ -113,7 +113,23 @@ impl Responder {
 
     /// Returns whether track `id` has stopped, and its first announcement is still queued.
     pub fn has_queued_announcement(&self, id: TrackId) -> bool {
-        self.stopped_tracks.contains(&id)
+        self.stopped_tracks.contains(&id) || self.deferred_tracks.contains_key(&id)
+    }
+
+    pub fn has_deferred_announcements(&self) -> bool {
+        !self.deferred_tracks.is_empty()
+    }
+
+    /// Schedules the announcements that have waited for an earlier epoch. Those that still must are deferred again.
+    pub fn retry_deferred_announcements(&mut self, context: &mut Context, store: &TrackStore) {
+        context.budget.spend(Work::Visit, self.deferred_tracks.len());
+        for (id, has_stopped) in std::mem::take(&mut self.deferred_tracks) {
+            let Some(track) = store.get(id) else { continue };
+            self.stopped_tracks.extend(has_stopped.then_some(id));
+            self.scheduled_epochs.extend(track.path_id.map(|path_id| (path_id, id)));
+            self.listings.insert_changed_track(id);
+        }
+        context.urgent.push(self.slot);
     }
 
     /// Schedules the withdrawal of a cursor's route from `origin`, if that is active.
@@ -193,6 +209,18 @@ impl Responder {
             }
         }
         let mut entry = self.cursors.find(id);
+        if self.deferred_tracks.remove(&id) == Some(true) {
+            self.stopped_tracks.insert(id);
+        }
+        // A peer that is not yet synced gets its `SYNCED` only after the same listings.
+        let is_deferred = |scope: &Scope| {
+            provider.awaits_earlier_epoch(id, *scope)
+                && self.state.get_synced().get(*scope).covers(&track.path)
+        };
+        if entry.is_none() && !self.policy.names_origins && scopes.iter().any(is_deferred) {
+            self.deferred_tracks.insert(id, self.stopped_tracks.remove(&id));
+            return;
+        }
         // Announcements come first, so that the cursor runs on when a track changes origin (D9).
         let mut remaining: SmallVec<[(Scope, Availability); 2]> = SmallVec::new();
         for scope in scopes.iter().copied() {

@@ -94,6 +94,8 @@ pub(crate) struct Responder {
     /// The live streams that have waited for a repair since their last chunk. A flag would add 8 bytes to a cursor.
     repair_waits: BTreeMap<TrackId, cursor::RepairWait>,
     held_fetches: held_fetches::HeldFetches,
+    /// The tracks whose first announcement waits for an earlier epoch, each with whether it was in `stopped_tracks`.
+    deferred_tracks: BTreeMap<TrackId, bool>,
     overdue_routes: overdue::OverdueRoutes,
     send_buffer: SendBuffer,
     scheduler: Scheduler,
@@ -157,6 +159,11 @@ pub(crate) trait TrackProvider {
 
     /// Returns the gap that starts at the first missing record, if that record cannot be obtained (D2).
     fn find_gap(&self, missing: &MissingRecords, statistics: &mut Statistics) -> Option<GapRange>;
+
+    /// Returns whether the first announcement of track `id` waits, because an earlier epoch of its path may be unknown (S3).
+    fn awaits_earlier_epoch(&self, _id: TrackId, _scope: Scope) -> bool {
+        false
+    }
 
     /// Returns whether every live route of `origin` within `prefix` is known, and scheduled where it is due (E5).
     fn is_synced(&self, _scope: Scope, _prefix: &Prefix) -> bool {
@@ -231,6 +238,7 @@ impl Responder {
             skip_starts: BTreeMap::new(),
             repair_waits: BTreeMap::new(),
             held_fetches: Default::default(),
+            deferred_tracks: BTreeMap::new(),
             cursors,
             send_buffer,
             scheduler,

@@ -54,6 +54,11 @@ impl ClientDemand {
         updates.map(|(scope, _)| *scope).find(|scope| self.get_scopes(prefix).binary_search(scope).is_err())
     }
 
+    /// Returns the claims of the origin in `scope`, while their update is in progress.
+    pub fn get_updated_claims(&self, scope: Scope) -> Option<&PrefixSet> {
+        self.claim_updates.get(&scope).map(|update| &update.claims)
+    }
+
     /// Calls `handle_added` with each prefix that newly overlaps a claim.
     pub fn expand_claims(
         &mut self,

@@ -7,17 +7,20 @@ use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::client_demand::Expansion;
 use crate::relay::listing_waits::ListingKey;
+use crate::relay::new_claims::NewClaims;
 use crate::responder::TrackProvider;
 use crate::routing::Router;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::timer::Timer;
-use crate::{Path, Prefix, Scope};
+use crate::{Path, Prefix, PrefixSet, Scope};
 
 /// How often an expansion that waits for an upstream, or for free entries, is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// Replaces [`RETRY_INTERVAL`] while the demand is full and no client is about to free entries.
 const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the origins with new claims are examined, until they have listed their routes.
+const NEW_CLAIMS_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Forwarder {
     /// Applies a client's queued changes to the demand.
@@ -49,9 +52,18 @@ impl Forwarder {
     pub fn expand_claims(&mut self, context: &mut Context, scope: Scope) {
         let (demand, mut ancestor) =
             (self.client_demands.entry(scope.get_class()).or_default(), None::<Prefix>);
+        let claims = demand.get_updated_claims(scope).filter(|_| scope.has_records()).cloned();
         let expansion = demand.expand_claims(context, &mut self.supply, scope, |prefix| {
             ancestor = Some(prefix.find_common_ancestor(ancestor.as_ref().unwrap_or(prefix)));
         });
+        if let Some(claims) = claims.filter(|_| ancestor.is_some()) {
+            self.supply
+                .new_claims
+                .entry(scope)
+                .or_insert(NewClaims { claims: PrefixSet::default(), received_at: context.now })
+                .claims = claims;
+            context.timer_table.set_if_earlier(Timer::NewClaims, context.now + NEW_CLAIMS_INTERVAL);
+        }
         if let Some((origin, prefix)) = scope.get_origin().zip(ancestor).filter(|_| scope.has_records()) {
             self.events.push_back(ForwarderEvent::ClaimsExpanded(origin, prefix));
         }
@@ -62,6 +74,22 @@ impl Forwarder {
                 context.start_timer(Timer::Claims(scope), FULL_RETRY_INTERVAL)
             }
             Expansion::Full | Expansion::BudgetSpent | Expansion::Congested => {}
+        }
+    }
+
+    /// Handles [`Timer::NewClaims`].
+    pub fn expire_new_claims(&mut self, context: &mut Context) {
+        self.supply.expire_new_claims(context);
+        if !self.supply.new_claims.is_empty() {
+            context.start_timer(Timer::NewClaims, NEW_CLAIMS_INTERVAL);
+        }
+        self.retry_deferred_announcements(context);
+    }
+
+    fn retry_deferred_announcements(&mut self, context: &mut Context) {
+        let slots = self.fan_out.iter_slots().filter(|slot| self.fan_out[*slot].has_deferred_announcements());
+        for slot in Vec::from_iter(slots.filter(|slot| !self.is_closing(*slot))) {
+            self.fan_out[slot].retry_deferred_announcements(context, &self.supply.store);
         }
     }
 
@@ -116,6 +144,9 @@ impl Forwarder {
 
     /// Examines the listings within `prefix` that wait for `origin`.
     pub(super) fn release_listings(&mut self, context: &mut Context, scope: Scope, prefix: &Prefix) {
+        if scope.iter_enclosing().any(|scope| self.supply.new_claims.contains_key(&scope)) {
+            self.retry_deferred_announcements(context);
+        }
         if scope.iter_enclosing().filter(|scope| self.listing_waits.release(*scope, prefix)).count() > 0 {
             self.examine_released_listings(context);
         }

@@ -114,6 +114,7 @@ impl Forwarder {
             stall_detector,
             is_held,
             overdue_scopes,
+            new_claims: BTreeMap::new(),
         };
         let (fan_out, client_demands, edit_parameters, listing_waits, quotas, closing_sessions, events) =
             Default::default();
