@@ -8,4 +8,4 @@
 - **Third fix:** With a drain of 500 ms, a moq-transport or moq-lite 04 encoder still lost the group in some runs, because the new session took 3 s to find its start, as long as the old tracks wait. The MoQ library sends a fetch only at its first poll, so the gateway's batches were one round trip for each group. It also took the arrival times of untimed frames for timestamps, and fetched far more than it needed. Fetches of moq-transport now run in parallel, and the version says whether frames are timed. With round trips of 50, 100 and 150 ms, 15 of 15 runs held; before, 4 of 6 on moq-lite 04 lost 41 to 101 frames. See also bug 573.
 - **Limit:** By reading, a link that needs over 3 s for the overlap still loses that group after so short a drain.
 - **Cost:** If the encoder does not come back from a drain, its broadcast is retracted 3 s later, and its backup starts when the source stalls (450 ms), not at once.
-- **Test:** `gateway::continuity::new_session_continues_the_open_group_after_a_drain_has_closed_the_old_one`, which fails without the first fix, `track_start::tests::fetches_the_overlap_of_a_distant_ietf_encoder_in_few_round_trips`, and `e2e/cases/run.sh 551`.
+- **Test:** `gateway::continuity::new_session_continues_the_open_group_after_a_drain_has_closed_the_old_one`, which fails without the first fix, `track_start::tests::fetches_the_overlap_of_a_distant_ietf_encoder_in_few_round_trips`, which fails without the third, and `e2e/cases/run.sh 551`.

@@ -7,4 +7,4 @@
 - **What remains:** A main source that has had the track still yields at once to a new backup that lacks it. The same wait there would delay every backup that is started as a repair by 4 s.
 - **Not built:** Announcing a held track as stalled until its first frame, which changes how subscribers treat every young backup.
 - **Cost:** A main source that never sends a track is replaced 4 to 5 s after its backup's start at the earliest.
-- **Test:** `continuous_tracks::main_source_without_audio_yields_only_to_a_young_backup_that_has_it`, and `e2e/cases/run.sh 709`, which fails without the fix. `main_source_that_has_lost_its_audio_does_not_yield_to_a_new_backup_without_audio` is expected to fail.
+- **Test:** `continuous_tracks::main_source_without_audio_yields_only_to_a_young_backup_that_has_it`, 12 of whose 24 cases fail without the fix, as does `e2e/cases/run.sh 709`. `main_source_that_has_lost_its_audio_does_not_yield_to_a_new_backup_without_audio` is expected to fail.
