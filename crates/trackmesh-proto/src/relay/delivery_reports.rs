@@ -33,6 +33,8 @@ pub(super) struct DeliveryReports {
     join_losses: BTreeMap<Slot, (Timestamp, BTreeMap<u64, TrackKey>)>,
     /// The subscribers that have recently returned from a break.
     recalls: BTreeMap<Slot, Recall>,
+    /// A recent isolation of over one retention, which was a break for the subscribers that kept their sessions.
+    isolation: Option<Recall>,
     by_source: BTreeMap<u64, SourceReport>,
 }
 
@@ -126,6 +128,14 @@ impl DeliveryReports {
     /// Follows a `RECALL`, which a subscriber sends after a break and may precede or follow its fetches.
     pub fn handle_recall(&mut self, now: Timestamp, slot: Slot, break_age: Duration) {
         self.recalls.insert(slot, Recall { time: now, break_age });
+    }
+
+    /// Called at each heartbeat, with the time since which this relay has had no usable link.
+    pub fn observe_isolation(&mut self, context: &Context, isolated_at: Option<Timestamp>) {
+        let (now, retention) = (context.now, context.timers.retention);
+        let break_age = isolated_at.map(|time| now.duration_since(time)).filter(|age| *age >= retention);
+        let previous = self.isolation.filter(|isolation| now < isolation.time + retention);
+        self.isolation = break_age.map(|break_age| Recall { time: now, break_age }).or(previous);
     }
 
     pub fn remove_session(&mut self, slot: Slot) {
@@ -249,11 +259,11 @@ impl Relay {
             }
             (QueryBody::Delivery { path, epoch, .. }, PeerKind::Subscriber) => {
                 let interest = self.forwarder.get_fan_out()[session.into()].get_state().get_interest();
-                let DeliveryReports { expired_tracks, recalls, .. } = &mut self.delivery_reports;
+                let DeliveryReports { expired_tracks, recalls, isolation, .. } = &mut self.delivery_reports;
                 if expired_tracks.len() < MAX_EXPIRED_TRACKS
                     && interest.iter().any(|(scope, prefixes)| scope.has_records() && prefixes.covers(path))
                 {
-                    let recall = recalls.get(&session.into()).copied();
+                    let recall = recalls.get(&session.into()).copied().or(*isolation);
                     expired_tracks.insert((*epoch, path.clone(), recall.map(Recall::get_start_key)), recall);
                 }
             }

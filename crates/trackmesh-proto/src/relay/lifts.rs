@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use super::forwarder::Forwarder;
 use crate::context::Context;
+use crate::interest::Availability;
+use crate::responder::TrackProvider;
 use crate::store::TrackId;
 use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, SeekTarget};
@@ -196,15 +198,20 @@ impl Lifts {
         self.set_state(context, forwarder, id, state);
     }
 
-    /// Handles a `POSITION` that answers a question of this relay.
+    /// Handles a `POSITION` or `HISTORY` that answers a question of this relay.
     pub fn handle_answer(&mut self, context: &mut Context, forwarder: &mut Forwarder, answer: &Query) {
-        if let QueryBody::Position { path, epoch, start, is_retained, .. } = &answer.body
-            && let Some(id) = forwarder.get_supply().store.find(path, *epoch)
+        let (path, epoch, start, is_target) = match &answer.body {
+            QueryBody::Position { path, epoch, start, is_retained, .. } => (path, epoch, start, *is_retained),
+            QueryBody::History { path, epoch, expired_start: Some(start), .. } => (path, epoch, start, true),
+            _ => return,
+        };
+        if let Some(id) = forwarder.get_supply().store.find(path, *epoch)
             && let Some(question) = self.questions.get(&id)
             && question.state != QuestionState::Answered
             && question.lifted_at.to_query_id() == answer.query_id
         {
-            if *is_retained {
+            // Without a publisher, a previous origin offers the groups before the oldest one of the origin that has answered.
+            if is_target || forwarder.get_supply().get_availability(id, Scope::ANY) != Availability::Live {
                 forwarder.withhold_groups(id, *start);
             }
             self.set_state(context, forwarder, id, QuestionState::Answered);

@@ -424,6 +424,7 @@ impl Role for Relay {
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.report_health(node);
         self.origin_tracks.long_outages.send_reports(node, self.forwarder.get_supply());
+        self.delivery_reports.observe_isolation(&node.context, self.isolated_at);
         self.delivery_reports.send_reports(&mut node.context, &self.forwarder);
         self.delivery_reports.send_expiry_reports(
             &mut node.context,

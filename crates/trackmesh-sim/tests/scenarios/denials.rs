@@ -536,3 +536,50 @@ fn edge_that_restarts_with_its_only_neighbour_serves_nothing_of_the_denied_perio
 
     assert!(list_groups(world)[0] >= 19, "the rewind starts in the denied period");
 }
+
+#[test]
+fn previous_origin_of_a_crashed_publisher_serves_no_group_of_a_lifted_denial() {
+    for (move_delay, joins_before_crash) in [(20, false), (150, false), (150, true)] {
+        let world = &mut World::new(1);
+        let edge = world.add_relay("edge");
+        let origins = ["first", "second"].map(|id| {
+            let timers = Timers::default().with_cache_duration(seconds(60));
+            let origin = world
+                .add_node(NodeConfig::Relay(RelayConfig { timers, ..RelayConfig::new(id.parse().unwrap()) }));
+            world.add_link(edge, origin, LinkConfig::default());
+            origin
+        });
+        let (publisher, subscriber) =
+            (world.add_publisher("publisher", &origins), world.add_subscriber("subscriber", &[edge]));
+        deny_prefixes(world, edge, &["/league"]);
+        world.run_for(seconds(3));
+        let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+        write_groups(world, publisher, track, 30);
+        deny_prefixes(world, edge, &[]);
+        write_groups(world, publisher, track, move_delay);
+        crate::fixtures::Break::Reset.inject(world, [publisher, origins[0]]);
+        write_groups(world, publisher, track, 20);
+        request_interest(world, subscriber, if joins_before_crash { &["/"] } else { &[] });
+        write_groups(world, publisher, track, 10);
+        world.crash_node(publisher);
+        world.run_for(millis(100));
+        request_interest(world, subscriber, &["/"]);
+        world.run_for(seconds(2));
+
+        let fetch_results = [20, 50 + move_delay as u64].map(|group| {
+            let path = parse_path(&format_track_path("/league", 0));
+            world.update_subscriber(subscriber, |core, now| {
+                core.request_groups(now, path, track.epoch(), group..group + 1)
+            });
+            collect_observations(world, seconds(1)).iter().find_map(|(_, observation)| match observation {
+                Observation::Subscriber(Event::Fetched { result, .. }) => Some(result.is_ok()),
+                _ => None,
+            })
+        });
+        assert_eq!(
+            fetch_results,
+            [false, true].map(Some),
+            "`move_delay` {move_delay}, `joins_before_crash` {joins_before_crash}"
+        );
+    }
+}

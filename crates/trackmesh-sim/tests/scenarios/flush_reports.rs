@@ -630,3 +630,43 @@ fn gap_fails_the_flush_although_its_track_has_just_been_released() {
         Ok(())
     });
 }
+
+#[test]
+fn clip_that_expires_in_the_isolation_of_an_edge_fails_the_flush_after_a_return_through_another_hub() {
+    run_cases(iproduct!([Break::Silent, Break::Reset], [6, 18]), |simulation, &(kind, outage_seconds)| {
+        let (relays, [publisher, subscriber], track) = start_chain_beside_viewer(simulation)?;
+        let other_hub = simulation.world.add_relay("other-hub");
+        simulation.world.add_link(other_hub, relays[1], LinkConfig::default());
+        simulation.world.add_link(relays[3], other_hub, LinkConfig::default());
+        simulation.world.cut_link(relays[3], other_hub);
+        simulation.end_track(track);
+        simulation.run_for(seconds(3))?;
+        kind.inject(&mut simulation.world, [relays[2], relays[3]]);
+        simulation.run_for(seconds(1))?;
+        let clip = simulation.publish_track(publisher, "/league/match-17/replay", TrackPattern::VIDEO);
+        simulation.run_for(seconds(1))?;
+        simulation.end_track(clip);
+        simulation.run_for(seconds(outage_seconds - 2))?;
+        simulation.world.heal_link(relays[3], other_hub);
+        simulation.run_for(RETENTION)?;
+        let is_flushed = flush_and_exit(simulation, publisher).is_ok();
+        let is_complete = Reception::new(simulation, subscriber, clip)?.check_complete().is_ok();
+        ensure!(
+            [is_flushed, is_complete] == [outage_seconds < 10; 2],
+            "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn subscriber_that_waits_for_its_drained_edge_fails_the_flush_exactly_if_it_loses_frames() {
+    run_cases([6, 22], |simulation, &outage_seconds| {
+        let (relays, clients, track) = start_chain_beside_viewer(simulation)?;
+        simulation.world.drain_relay(relays[3], seconds(2));
+        simulation.run_for(seconds(outage_seconds))?;
+        simulation.world.restart_node(relays[3]);
+        simulation.run_for(RETENTION)?;
+        check_flush_result(simulation, clients, track, outage_seconds < 10)
+    });
+}

@@ -62,10 +62,10 @@ impl OriginTracks {
         code: Option<CloseCode>,
     ) {
         self.leaves.record_loss(link, code);
+        self.long_outages.insert_link(forwarder, link);
         // The subscribers that a leaf's drain has not moved have gone, or have no other path.
         if code != Some(CloseCode::Draining) || !self.leaves.is_leaf(link.id) {
             self.lost_interest.insert_link(context, forwarder, link);
-            self.long_outages.insert_link(forwarder, link);
         }
     }
 
