@@ -123,11 +123,11 @@ impl Subscriber {
         while self.subscriptions[&id].is_delivering() {
             let (now, path) = (context.now, feed[id].path.clone());
             let found = self.iter_replaceable_stalls(now, feed, id).next();
+            let is_recovering = self.is_recovering_stalls(id);
             let Some(entry) = self.unreplaced_stalls.paths.get_mut(&path) else { return };
             let (step, Some((index, _))) = (entry.step.take(), found) else { return };
             context.timer_table.set_if_earlier(Timer::Track(id), now + REVIEW_INTERVAL);
-            // A switch would remove the limit of the delivery.
-            if self.missed_stalls.contains_key(&id) {
+            if is_recovering {
                 return;
             }
             let (stall, start_time) = (entry.stalls[index].clone(), entry.stalls[index].period.start);

@@ -71,7 +71,7 @@ impl Subscriber {
         let starts_incomplete = feed.get_availability(id).to_announced_state().is_some()
             && (current.is_none() || !feed.has_prefetch_capacity(context));
         if !(is_ready || starts_incomplete)
-            || current.is_some_and(|current| self.missed_stalls.contains_key(&current))
+            || current.is_some_and(|current| self.is_recovering_stalls(current))
         {
             context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
             return false;

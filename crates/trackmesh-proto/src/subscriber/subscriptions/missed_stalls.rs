@@ -37,6 +37,8 @@ pub(super) struct MissedStalls {
     stalls: Option<VecDeque<Stall>>,
     /// The `start_time` of a further listing, which follows the replacement of `stalls`.
     next_start_time: Option<Timestamp>,
+    /// Whether the delivery continues during the listing, because no backup is known to have records from its time.
+    is_background: bool,
     /// The path is delivered up to this time, so that earlier stalls are not listed.
     start_time: Timestamp,
     step: Step,
@@ -127,6 +129,7 @@ impl Subscriber {
     /// Lists the stalls of the delivered epoch `id` since `start_time`, after those that are being replaced.
     pub(super) fn request_listing(&mut self, now: Timestamp, id: TrackId, start_time: Timestamp) {
         let recovery = self.missed_stalls.entry(id).or_insert_with(|| MissedStalls::new(now, start_time));
+        recovery.is_background = false;
         if recovery.stalls.is_none() && recovery.step.retry_at == Timestamp::ZERO {
             recovery.start_time = recovery.start_time.min(start_time);
         } else {
@@ -150,7 +153,15 @@ impl Subscriber {
         if let Some(start_time) = self.find_recovery_start(context, feed, id)
             && self.needs_listing(now, feed, id, start_time)
         {
-            self.request_listing(now, id, start_time);
+            // Only a backup that would otherwise be delivered late is worth a pause.
+            let stall = Stall { period: start_time..now, ..Stall::default() };
+            if self.missed_stalls.contains_key(&id) || self.has_backup(now, feed, id, &stall, MIN_PAST_STALL)
+            {
+                self.request_listing(now, id, start_time);
+            } else {
+                self.missed_stalls
+                    .insert(id, MissedStalls { is_background: true, ..MissedStalls::new(now, start_time) });
+            }
             self.advance_stall_recovery(context, feed, id);
         }
     }
@@ -258,7 +269,8 @@ impl Subscriber {
                     && id == current
                     && recovery.stalls.is_none()
                 {
-                    let round_trip = now.duration_since(recovery.step.started_at);
+                    let round_trip =
+                        now.duration_since(recovery.step.started_at).min(context.timers.retention / 2);
                     let stalls = iter_listed_stalls(now, answer).map(|(next_seq, period)| {
                         Stall { round_trip, ..Stall::new(next_seq, period) }
                             .clamp_period(recovery.start_time..now)
@@ -290,10 +302,21 @@ impl Subscriber {
             let is_overdue = context.now >= recovery.step.started_at + context.timers.retention / 2;
             let stall = recovery.stalls.as_ref().map(|stalls| stalls.front().cloned());
             delivery.limit = match &stall {
-                None => (!is_overdue).then_some(cursor),
+                None => (!is_overdue && !recovery.is_background).then_some(cursor),
                 Some(stall) => stall.as_ref().and_then(|stall| stall.next_seq),
             };
-            let Some(limit) = delivery.limit else { return };
+            let Some(limit) = delivery.limit else {
+                // A late answer still shows the stalls that the delivery has passed.
+                if stall.is_none() && context.now < recovery.step.started_at + context.timers.retention {
+                    recovery.step.send_seeks(context, feed, id, &[recovery.start_time]);
+                    context.timer_table.set_if_earlier(
+                        Timer::Track(id),
+                        recovery.step.retry_at.max(context.now + REVIEW_INTERVAL),
+                    );
+                    self.missed_stalls.insert(id, recovery);
+                }
+                return;
+            };
             self.advance_delivery(context, feed, id);
             // The records after the limit are fetched meanwhile, because they would expire.
             let missing_seq = feed[id].log.find_next_missing(limit.max(cursor));
@@ -326,6 +349,11 @@ impl Subscriber {
             *stalls = remainders.into_iter().chain(stalls.drain(1..)).collect();
             recovery.step = Step::new(context.now);
         }
+    }
+
+    /// Returns whether a recovery limits the delivery of epoch `id`. A switch would remove that limit.
+    pub(super) fn is_recovering_stalls(&self, id: TrackId) -> bool {
+        matches!(&self.subscriptions[&id].progress, Progress::Delivering(delivery) if delivery.limit.is_some())
     }
 
     /// Returns the greatest backup of epoch `id` that can be fetched, and may have records from `period`.
