@@ -335,6 +335,45 @@ fn source_that_returns_after_its_records_of_a_stall_have_expired_has_a_gap() {
 }
 
 #[test]
+fn stall_without_a_break_does_not_wait_for_a_backup_without_a_route() {
+    run_cases([false, true], |simulation, &has_switched| {
+        let game = Match::start(simulation, 10)?;
+        if has_switched {
+            game.run_outage(simulation, Outage::Stall, seconds(2))?;
+        }
+        simulation.world.crash_node(game.origin_links[1][0]);
+        simulation.run_for(millis(500))?;
+        let resumed_at = simulation.world.now() + millis(2_000);
+        game.run_outage(simulation, Outage::Stall, millis(1_500))?;
+        let arrival =
+            Reception::new(simulation, game.viewer, game.main_track)?.find_arrival_after(resumed_at)?;
+        check_at_most("the delay after the stall", arrival.duration_since(resumed_at), millis(200))?;
+        let reception = Reception::new(simulation, game.viewer, game.main_track)?;
+        reception.check_delivered(resumed_at..resumed_at + seconds(1))
+    });
+}
+
+#[test]
+fn late_backup_is_not_the_last_frame_of_an_idle_track() {
+    run_cases([()], |simulation, ()| {
+        let game = Match::start(simulation, 1)?;
+        simulation.publish_track(game.main, "/league/audio", TrackPattern::VIDEO);
+        let backup_link = [game.backup, game.origin_links[1][0]];
+        Break::Silent.inject(&mut simulation.world, backup_link);
+        game.run_outage(simulation, Outage::Stall, seconds(3))?;
+        simulation.set_track_frozen(game.main_track, true);
+        Break::Silent.repair(&mut simulation.world, backup_link);
+        simulation.run_for(seconds(4))?;
+        let tracks = [game.main_track, game.backup_track];
+        check_starts(simulation, game.viewer, &tracks, &[0])?;
+        simulation.set_track_frozen(game.main_track, false);
+        simulation.run_for(seconds(1))?;
+        check_starts(simulation, game.viewer, &tracks, &[0, 1, 0])?;
+        finish_tracks(simulation)
+    });
+}
+
+#[test]
 fn common_stall_of_both_sources_inserts_no_backup() {
     let cases = iproduct!([1_200, 3_000].map(millis), [0, 200, 5_000].map(millis), [10, 50], [false, true]);
     run_cases(cases, |simulation, &(duration, offset, group_frames, has_break)| {

@@ -4,9 +4,9 @@
 //! Nothing tells such a backup from one that has frozen or crashed, so the delivery does not wait for it. The stall is
 //! remembered instead, until an epoch turns out to have records from it.
 
+use super::Subscriber;
 use super::missed_stalls::Stall;
 use super::stall_seeks::Step;
-use super::{REVIEW_INTERVAL, Subscriber};
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
@@ -14,7 +14,6 @@ use crate::stall_detector::MIN_PAST_STALL;
 use crate::store::TrackId;
 use crate::subscriber::epochs::Progress;
 use crate::subscriber::feed::Feed;
-use crate::timer::Timer;
 use crate::wire::Query;
 use crate::{Path, Seq, Timestamp};
 
@@ -118,6 +117,22 @@ impl Subscriber {
         self.iter_replaceable_stalls(now, feed, current).any(|(_, backup)| backup == next)
     }
 
+    /// Precedes the delivery of the records of epoch `id` that have just arrived. They follow any late backup, so that
+    /// a track that carries a state does not stop at an outdated one.
+    pub(super) fn check_late_backups(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        let Some(entry) = self.unreplaced_stalls.paths.get_mut(&feed[id].path) else { return };
+        entry.stalls.retain(|stall| context.now < stall.period.end + context.timers.tombstone_duration);
+        if entry.stalls.is_empty() {
+            self.unreplaced_stalls.paths.remove(&feed[id].path);
+        } else if let Some(Progress::Delivering(delivery)) =
+            self.subscriptions.get(&id).map(|entry| &entry.progress)
+            && delivery.has_live_record(&feed[id])
+            && !feed[id].is_ended
+        {
+            self.insert_late_backups(context, feed, id);
+        }
+    }
+
     /// Interrupts the delivered epoch `id` for each unreplaced stall of its path whose backup's records are cached.
     pub(super) fn insert_late_backups(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
         while self.subscriptions[&id].is_delivering() {
@@ -126,7 +141,6 @@ impl Subscriber {
             let is_recovering = self.is_recovering_stalls(id);
             let Some(entry) = self.unreplaced_stalls.paths.get_mut(&path) else { return };
             let (step, Some((index, _))) = (entry.step.take(), found) else { return };
-            context.timer_table.set_if_earlier(Timer::Track(id), now + REVIEW_INTERVAL);
             if is_recovering {
                 return;
             }

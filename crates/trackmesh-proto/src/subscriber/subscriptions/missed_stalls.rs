@@ -2,8 +2,8 @@
 //! Any other source of the path is a backup, whatever its rank.
 //!
 //! The delivery pauses before the first record after a stall. Once the backup's groups of that time are cached, one
-//! step switches to them and back, so that the choice between the epochs never sees the backup as selected. A backup
-//! without a route is awaited until its records expire. One that is not delivered is reported as skipped or lost.
+//! step switches to them and back, so that the choice between the epochs never sees the backup as selected. After a break,
+//! a backup without a route is awaited until its records expire. One that is not delivered is reported as skipped or lost.
 //! What no known backup replaces goes to [`super::late_backups`].
 
 use std::collections::VecDeque;
@@ -39,6 +39,8 @@ pub(super) struct MissedStalls {
     next_start_time: Option<Timestamp>,
     /// Whether the delivery continues during the listing, because no backup is known to have records from its time.
     is_background: bool,
+    /// See [`Stall::awaits_routes`].
+    awaits_routes: bool,
     /// The path is delivered up to this time, so that earlier stalls are not listed.
     start_time: Timestamp,
     step: Step,
@@ -50,6 +52,8 @@ pub(super) struct Stall {
     /// The stalled epoch's first record after it, or `None` once it waits for a late backup.
     pub next_seq: Option<Seq>,
     pub period: Range<Timestamp>,
+    /// Whether a backup without a route is awaited. That is so only if a break, or a restart, has hidden the stall.
+    awaits_routes: bool,
     /// That of the listing, by which `period` may be late.
     round_trip: Duration,
     /// The backups that have no records from `period`, or could not be fetched.
@@ -58,7 +62,7 @@ pub(super) struct Stall {
 
 impl Stall {
     pub fn new(next_seq: Seq, period: Range<Timestamp>) -> Self {
-        Self { next_seq: Some(next_seq), period, ..Self::default() }
+        Self { next_seq: Some(next_seq), period, awaits_routes: true, ..Self::default() }
     }
 
     /// Returns its part within `period`.
@@ -121,7 +125,13 @@ impl Subscriber {
             && iter_backups(feed, id).next().is_some()
         {
             // Its questions may have been lost.
-            self.missed_stalls.entry(id).and_modify(|recovery| recovery.step = Step::new(context.now));
+            self.missed_stalls
+                .entry(id)
+                .and_modify(|recovery| recovery.step = Step::new(context.now))
+                .or_insert_with(|| MissedStalls {
+                    awaits_routes: true,
+                    ..MissedStalls::new(context.now, start_time)
+                });
             self.request_listing(context.now, id, start_time);
         }
     }
@@ -188,7 +198,9 @@ impl Subscriber {
             && feed[id].known_end > start_seq + 1
             && self.needs_listing(context.now, feed, id, time)
         {
-            self.missed_stalls.insert(id, MissedStalls::new(context.now, time));
+            let awaits_routes = self.has_long_backlog(context.now, feed, id, time);
+            self.missed_stalls
+                .insert(id, MissedStalls { awaits_routes, ..MissedStalls::new(context.now, time) });
         }
     }
 
@@ -204,7 +216,12 @@ impl Subscriber {
             |other| self.subscriptions.get(&other).is_some_and(|other| !other.progress.is_final());
         (self.subscriptions[&id].may_have_resumed(now, start_time)
             && iter_backups(feed, id).any(is_unfinished))
-            || self.has_backup(now, feed, id, &Stall::new(Seq::ZERO, start_time..now), 2 * MIN_PAST_STALL)
+            || self.has_long_backlog(now, feed, id, start_time)
+    }
+
+    /// Returns whether `start_time` is too long ago for a live switch, and epoch `id` may have a backup since then.
+    fn has_long_backlog(&self, now: Timestamp, feed: &Feed, id: TrackId, start_time: Timestamp) -> bool {
+        self.has_backup(now, feed, id, &Stall::new(Seq::ZERO, start_time..now), 2 * MIN_PAST_STALL)
     }
 
     /// Returns whether `stall` exceeds `min_duration`, and a backup of epoch `id` may have records from it.
@@ -247,8 +264,11 @@ impl Subscriber {
             return false;
         }
         let next_start_time = (stalls.is_some() && may_have_stalled).then_some(start_time);
-        self.missed_stalls
-            .insert(id, MissedStalls { stalls, next_start_time, ..MissedStalls::new(now, start_time) });
+        let awaits_routes = self.has_long_backlog(now, feed, id, start_time);
+        self.missed_stalls.insert(
+            id,
+            MissedStalls { stalls, next_start_time, awaits_routes, ..MissedStalls::new(now, start_time) },
+        );
         true
     }
 
@@ -272,8 +292,12 @@ impl Subscriber {
                     let round_trip =
                         now.duration_since(recovery.step.started_at).min(context.timers.retention / 2);
                     let stalls = iter_listed_stalls(now, answer).map(|(next_seq, period)| {
-                        Stall { round_trip, ..Stall::new(next_seq, period) }
-                            .clamp_period(recovery.start_time..now)
+                        Stall {
+                            round_trip,
+                            awaits_routes: recovery.awaits_routes,
+                            ..Stall::new(next_seq, period)
+                        }
+                        .clamp_period(recovery.start_time..now)
                     });
                     let stalls = VecDeque::from_iter(stalls);
                     recovery.start_time =
@@ -407,11 +431,13 @@ impl Subscriber {
         now: Timestamp,
         feed: &Feed,
         id: TrackId,
-        Stall { period, excluded_ids, .. }: &Stall,
+        Stall { next_seq, period, awaits_routes, excluded_ids, .. }: &Stall,
     ) -> impl Iterator<Item = (TrackId, Timestamp)> {
         iter_backups(feed, id)
             .filter(move |other| {
-                feed[*other].metadata.source < feed[id].metadata.source
+                *awaits_routes
+                    && next_seq.is_some()
+                    && feed[*other].metadata.source < feed[id].metadata.source
                     && !excluded_ids.contains(other)
                     && now.saturating_sub(feed[*other].get_age(now)) < period.end
             })
