@@ -13,9 +13,7 @@ use super::broadcast::BroadcastCopy;
 use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
 use super::group_queue::GroupQueue;
 use super::mesh_track::MeshTrack;
-use super::track_start::{
-    OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, find_track_start, get_max_start_age, resume_track,
-};
+use super::track_start::{OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, find_track_start, resume_track};
 use crate::lite::Draft;
 use crate::message::{MAX_PAYLOAD_BYTES, Message};
 use crate::origin::MAX_RECOVERY_AGE;
@@ -64,8 +62,8 @@ pub(super) async fn copy_track(
     let is_continuous = broadcast.is_continuous(input.name()).await;
     let path = output.get_path().clone();
     let find_start = |sequence| {
-        let max_age = get_max_start_age(broadcast.lifted_denials.get_lift_age(&path), is_continuous);
-        find_track_start(&input, sequence, version, is_migration, was_absent, max_age)
+        let lift_age = broadcast.lifted_denials.get_lift_age(&path);
+        find_track_start(&input, sequence, version, is_migration, was_absent, lift_age)
     };
     let wait_for_removal = || async {
         broadcast.wait_for_catalogs(|tracks| is_continuous && !tracks.is_continuous(input.name())).await;

@@ -46,22 +46,18 @@ pub(super) struct TrackStart {
     pub timestamp_limit: Option<(u64, Timestamp)>,
 }
 
-/// Returns how much media before the newest group is sure to follow a lift `lift_age` ago, or `None` if the encoder has
-/// no earlier media. Only the timestamps of a track that `is_continuous` show the age of a group.
-pub(super) fn get_max_start_age(lift_age: Option<Duration>, is_continuous: bool) -> Option<Duration> {
-    lift_age.filter(|age| *age < CACHE_DURATION).map(|age| if is_continuous { age } else { Duration::ZERO })
-}
-
 /// `first_sequence` is that of the first group that the subscription has delivered. On IETF versions it is the newest.
-/// `max_age` is from [`get_max_start_age`].
+/// `lift_age` is the time since the gateway last lifted a denial of the track.
 pub(super) async fn find_track_start(
     input: &track::Consumer,
     first_sequence: u64,
     version: Version,
     is_migration: bool,
     was_absent: bool,
-    max_age: Option<Duration>,
+    lift_age: Option<Duration>,
 ) -> TrackStart {
+    // The encoder has no older groups.
+    let max_age = lift_age.filter(|age| *age < CACHE_DURATION);
     let backlog_factor = if was_absent { NEW_TRACK_BACKLOG_FACTOR } else { 1 };
     let max_backlog = max_age.unwrap_or(Duration::MAX).min(MAX_BACKLOG_DURATION * backlog_factor);
     let mut fetched_groups = Vec::new();

@@ -15,10 +15,10 @@ fn load_deny_list(process: &Process, path: &str, content: &str) {
     process.send_signal(Signal::SIGHUP);
 }
 
-/// Writes a complete group that lasts for a minute, so that it exceeds the time since any recent lift.
-fn write_long_group(track: &track::Producer, sequence: u64, payload: &'static str) {
+/// Writes a complete group that begins a minute after the previous one.
+fn write_group(track: &track::Producer, sequence: u64, duration_s: u64, payload: &'static str) {
     let mut group = track.create_group(group::Info { sequence }).unwrap();
-    for offset_s in [0, 59] {
+    for offset_s in [0, duration_s] {
         group.write_frame(Timestamp::from_secs(60 * sequence + offset_s).unwrap(), payload).unwrap();
     }
     group.finish().unwrap();
@@ -26,6 +26,18 @@ fn write_long_group(track: &track::Producer, sequence: u64, payload: &'static st
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn encoder_that_moves_after_a_lift_publishes_no_denied_group() {
+    // That exceeds the time since any recent lift.
+    check_move_after_lift(59).await;
+}
+
+/// Bug 570.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "has a denied group")]
+async fn encoder_that_moves_after_a_lift_publishes_no_denied_group_of_an_idle_track() {
+    check_move_after_lift(0).await;
+}
+
+async fn check_move_after_lift(group_duration_s: u64) {
     let (directory, relay) = (ConfigDirectory::create(""), Relay::start("r0", &[]));
     let deny_list = directory.get_path("deny.toml");
     std::fs::write(&deny_list, DENIAL).unwrap();
@@ -38,8 +50,8 @@ async fn encoder_that_moves_after_a_lift_publishes_no_denied_group() {
         .each_ref()
         .map(|camera| [camera.video.clone(), camera.broadcast.create_track("score", None).unwrap()]);
     for track in tracks.iter().flatten() {
-        write_long_group(track, 100, "denied");
-        write_long_group(track, 101, "allowed");
+        write_group(track, 100, group_duration_s, "denied");
+        write_group(track, 101, group_duration_s, "allowed");
     }
     load_deny_list(&ingest.process, &deny_list, "");
     ingest.process.wait_for_stderr("configuration reloaded");
@@ -58,13 +70,16 @@ async fn encoder_that_moves_after_a_lift_publishes_no_denied_group() {
         }
     })
     .await;
-    tracks[1].iter().for_each(|track| write_long_group(track, 102, "moved"));
+    tracks[1].iter().for_each(|track| write_group(track, 102, group_duration_s, "moved"));
 
     for name in [VIDEO_TRACK, "score"] {
         ingest.wait_for_payload("cam", name, "moved").await;
         let viewer = egress.connect_client();
         let track = viewer.viewed.routed_broadcast("cam").await.unwrap().track(name).unwrap();
-        assert!(await_with_timeout("the fetch", track.fetch_group(100, None)).await.is_err(), "{name}");
+        assert!(
+            await_with_timeout("the fetch", track.fetch_group(100, None)).await.is_err(),
+            "{name} has a denied group"
+        );
     }
 }
 
