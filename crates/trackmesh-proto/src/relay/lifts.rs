@@ -9,11 +9,13 @@ use crate::interest::Availability;
 use crate::responder::TrackProvider;
 use crate::store::TrackId;
 use crate::timer::Timer;
-use crate::wire::{Query, QueryBody, SeekTarget};
+use crate::wire::{JoinPoint, Query, QueryBody, SeekTarget};
 use crate::{Epoch, Path, Prefix, Scope, Timestamp};
 
 /// That of a join time, which is rounded up.
 const TIME_RESOLUTION: Duration = Duration::from_millis(1);
+/// An answer is late if it takes this much longer than the round trip to the publisher.
+const MAX_ANSWER_DELAY: Duration = Duration::from_millis(100);
 /// Bounds a neighbour's value at a century, so that no arithmetic on it overflows.
 const MAX_LIFT_AGE: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
@@ -48,6 +50,16 @@ struct Question {
     path: Path,
     lifted_at: LiftTime,
     state: QuestionState,
+    first_sent_at: Option<Timestamp>,
+    /// The group that a late answer has named. The `SEEK` may have waited, which makes that group too new by as much.
+    late_start: Option<JoinPoint>,
+}
+
+impl Question {
+    /// The `SEEK`s that follow a late answer have another id, because the earlier ones may have waited too.
+    fn get_query_id(&self) -> u64 {
+        self.lifted_at.to_query_id() + (u64::from(self.late_start.is_some()) << 49)
+    }
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -106,7 +118,7 @@ impl Lifts {
             forwarder.withhold_groups(id, join);
         }
         let state = if has_denied_join && is_ended { QuestionState::Answered } else { QuestionState::Due };
-        self.questions.insert(id, Question { path, lifted_at, state });
+        self.questions.insert(id, Question { path, lifted_at, state, first_sent_at: None, late_start: None });
         self.set_state(context, forwarder, id, state);
     }
 
@@ -179,7 +191,9 @@ impl Lifts {
 
     /// Handles [`Timer::Lift`]. Only a publisher has the times of publication.
     pub fn send_question(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
-        let Some(&Question { lifted_at, state, .. }) = self.questions.get(&id) else { return };
+        let Some(question @ &mut Question { lifted_at, state, .. }) = self.questions.get_mut(&id) else {
+            return;
+        };
         let (supply, age) = (forwarder.get_supply(), lifted_at.get_age(context.now));
         let routes = (supply.upstreams.iter_classes().filter(|class| class.has_records()))
             .flat_map(|class| supply.iter_selected_routes(id, class));
@@ -190,8 +204,9 @@ impl Lifts {
                 let body = QueryBody::Seek { path, epoch, target: SeekTarget::Age(age) };
                 context.try_send_query(
                     route.slot,
-                    Query::new(lifted_at.to_query_id(), route.scope, body).into(),
+                    Query::new(question.get_query_id(), route.scope, body).into(),
                 );
+                question.first_sent_at.get_or_insert(context.now);
                 if state == QuestionState::Due { QuestionState::Sent } else { QuestionState::Repeated }
             }
         };
@@ -206,13 +221,28 @@ impl Lifts {
             _ => return,
         };
         if let Some(id) = forwarder.get_supply().store.find(path, *epoch)
-            && let Some(question) = self.questions.get(&id)
+            && let Some(question) = self.questions.get_mut(&id)
             && question.state != QuestionState::Answered
-            && question.lifted_at.to_query_id() == answer.query_id
+            && question.get_query_id() == answer.query_id
         {
+            let round_trip =
+                Duration::from_millis(forwarder.get_supply().store[id].max_start_error_ms.into());
+            let is_late =
+                question.first_sent_at.is_some_and(|time| context.now > time + round_trip + MAX_ANSWER_DELAY);
+            if is_target && is_late && question.late_start.is_none() {
+                question.late_start = Some(*start);
+                if question.state == QuestionState::Sent {
+                    question.state = QuestionState::Due;
+                }
+                return self.send_question(context, forwarder, id);
+            }
+            // Each answer names the group of the lift or a later one.
+            let start =
+                question.late_start.filter(|late| !is_target || late.seq < start.seq).unwrap_or(*start);
+            let is_target = is_target || question.late_start.is_some();
             // Without a publisher, a previous origin offers the groups before the oldest one of the origin that has answered.
             if is_target || forwarder.get_supply().get_availability(id, Scope::ANY) != Availability::Live {
-                forwarder.withhold_groups(id, *start);
+                forwarder.withhold_groups(id, start);
             }
             self.set_state(context, forwarder, id, QuestionState::Answered);
         }

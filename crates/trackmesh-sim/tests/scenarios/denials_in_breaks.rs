@@ -131,6 +131,36 @@ fn track_continues_from_a_lift_within_a_break() {
 }
 
 #[test]
+fn track_continues_from_a_lift_within_a_cut_that_its_sessions_survive() {
+    run_cases(
+        iproduct!([(0, 0), (1, 0), (1, 1)], [5, 12]),
+        |simulation, &((relay_index, link_index), cut_count)| {
+            let world = &mut simulation.world;
+            let chain = Chain::new(world);
+            let (relay, (upstream, downstream)) = (chain.relays[relay_index], chain.get_link(link_index));
+            let track = create_track(world, chain.publisher);
+            write_groups(world, &[track], 20);
+            deny_prefixes(world, relay, &["/league"]);
+            write_groups(world, &[track], 29);
+            world.cut_link(upstream, downstream);
+            write_groups(world, &[track], 1);
+            deny_prefixes(world, relay, &[]);
+            write_groups(world, &[track], cut_count);
+            world.heal_link(upstream, downstream);
+            write_groups(world, &[track], 50 - cut_count);
+
+            let groups = list_groups(&collect_events(world));
+            ensure!(
+                list_runs(&groups) == [0..20, 49..100],
+                "the delivered groups are {:?}",
+                list_runs(&groups)
+            );
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn track_that_returns_without_the_group_of_its_lift_has_a_gap_and_no_denied_frame() {
     run_cases(0..2, |simulation, &relay_index| {
         let world = &mut simulation.world;
