@@ -40,6 +40,14 @@ const TRACK_END_MARGIN: Duration = Duration::from_secs(5);
 /// No encoder has a track with this name.
 const PROBE_NAME: &str = "trackmesh-probe";
 
+/// Returns how long a track has to end once it is retracted or removed.
+pub(super) fn get_drain_timeout(version: moq_net::Version) -> Duration {
+    match Draft::from_version(version).is_some_and(Draft::delays_track_end) {
+        true => MAX_RECOVERY_AGE + TRACK_END_MARGIN,
+        false => DRAIN_TIMEOUT,
+    }
+}
+
 pub(super) struct BroadcastCopy {
     /// Has all that the client announces.
     pub origin: origin::Consumer,
@@ -67,7 +75,7 @@ pub(super) struct BroadcastCopy {
 
 impl BroadcastCopy {
     /// Copies the catalogs, the extra tracks, those that a catalog names and those that viewers request. Once the
-    /// broadcast has ended, they have [`Self::get_drain_timeout`] to end too.
+    /// broadcast has ended, they have [`get_drain_timeout`] to end too.
     pub(super) async fn copy_tracks(
         self: Arc<Self>,
         mut requested_names: mpsc::Receiver<TrackName>,
@@ -77,7 +85,7 @@ impl BroadcastCopy {
         let (mut live_paths, mut tracks, mut requested_tracks) =
             (HashSet::new(), JoinSet::new(), JoinSet::new());
         let (mut named_tracks, mut is_closed) = (self.named_tracks.subscribe(), false);
-        let mut drain_timer = pin!(async { sleep(self.get_drain_timeout()).await });
+        let mut drain_timer = pin!(async { sleep(get_drain_timeout(self.version)).await });
         loop {
             for name in names.drain(..) {
                 let path = build_track_path(&self.prefix, &name)?;
@@ -184,14 +192,6 @@ impl BroadcastCopy {
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
         Ok(path)
-    }
-
-    /// Returns how long a track has to end once it is retracted or removed.
-    pub(super) fn get_drain_timeout(&self) -> Duration {
-        match Draft::from_version(self.version).is_some_and(Draft::delays_track_end) {
-            true => MAX_RECOVERY_AGE + TRACK_END_MARGIN,
-            false => DRAIN_TIMEOUT,
-        }
     }
 
     /// Returns whether the earlier groups of the track `name` may be from a denied period. A denied catalog stands for

@@ -123,7 +123,7 @@ impl Ingest {
                     } else {
                         self.retracted.retain(|_, copy| !copy.abort_sender.is_closed());
                         self.retracted.extend(self.announced.remove_entry(update.prefix.as_str()));
-                        self.source_ids.record_retraction(update.prefix.as_str());
+                        self.source_ids.record_retraction(update.prefix.as_str(), version);
                     }
                     self.names.send_replace(self.announced.keys().cloned().collect());
                 }
@@ -156,7 +156,7 @@ impl Ingest {
         }
         match self.announced.get(name) {
             Some(old_copy) if old_copy.broadcast.is_clone(&broadcast) => return Ok(()),
-            Some(_) => self.source_ids.record_retraction(name),
+            Some(_) => self.source_ids.record_retraction(name, version),
             None => {}
         }
         let (abort_sender, abort_signal) = oneshot::channel();

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use trackmesh_service::log_limited;
 
-use super::broadcast::BroadcastCopy;
+use super::broadcast::{BroadcastCopy, get_drain_timeout};
 use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
 use super::group_queue::GroupQueue;
 use super::mesh_track::MeshTrack;
@@ -201,7 +201,7 @@ pub(super) async fn copy_track(
             }
             () = async { sleep_until(reorder_deadline.unwrap_or_else(Instant::now)).await }, if reorder_deadline.is_some() => {}
             () = wait_for_removal(), if is_continuous => {
-                if silence_start.get_or_insert_with(Instant::now).elapsed() >= broadcast.get_drain_timeout() {
+                if silence_start.get_or_insert_with(Instant::now).elapsed() >= get_drain_timeout(version) {
                     output.end_epoch();
                     return Ok(outcome);
                 }
