@@ -21,9 +21,26 @@ The debug build failed 2 of 3 runs, one beside a compiler and one with stolen ti
 It failed in 2 of 320 runs of a 1 s version beside busy loops, with `remote error: code=0` from the exporter. The cause is bug 579, and after the fix of bug 576
 it failed the exporter in about 1 run of 10. The test now reads the abort in the ingest gateway's log. Only then may the exporter fail and omit the last second.
 A first version accepted only `Stream(Cancel)`, and still failed 3 of 552 runs. The one whose log was kept had `Dropped`.
+The present one passed 285 of 285, of which 41 had an abort and still every frame.
 
 ## Ports of the bug cases
 
 The gateway scripts found a free ephemeral port and released it. Any socket could take it before the server's start, or during a restart, and so could
 another reservation of the same script. That is the likely cause of the upgrade script's timeout at a gateway's start, whose log is lost.
 Each port now stays bound, and lies below the ephemeral range.
+
+## What else was run
+
+| Stage | Noise | Failures |
+|---|---|---|
+| The `mesh` tests | Pauses | 0 in 2 runs of about 290 tests |
+| Their gateway tests | Jitter | 2 in 18 runs of about 115 tests |
+| The promise check without `overload-busy-cores` | Pauses, and then a CPU load | 0 of 85, twice |
+| Five `capacity-*` cases and `overload-common-pause` | Stolen time | 0 of 6. The failures in `promise-defects.md` did not repeat, and their cause is unconfirmed. |
+| Bug cases of CI, without `exclusive/` | Pauses | 0 of 179 |
+| `e2e/gateway` without the recipes | Pauses | 0 in 2 runs, and in 6 more of `playback.test.js` |
+| The page tests | Pauses | 0 in 2 runs, except one test under `script`, which stops itself when its child is stopped. It passed 3 of 3 under a CPU load. |
+
+In one of the two gateway failures, `break_does_not_retract_a_broadcast_that_has_a_backup` got its backup. The relay had switched sources, probably because the jitter
+had stopped the main publisher alone. In the other, `sub` exited without a message in `ends_a_silent_rendition_that_the_catalog_has_removed`.
+That is undiagnosed; it coincided with the exit of the shell that had started the run. Neither test was changed.
