@@ -7,4 +7,4 @@
 - **Not built:** A prefetch at every cold join of a native track, whose frames have no timestamps, so that each first viewer would get old groups as current. A backfill at every cold join, which delays all of them.
 - **What remains:** A viewer that moves on moq-transport, whose requests the gateway does not decode, still depends on the prefetch in advance.
 - **Cost:** That subscription begins at least 100 ms after the track's first group, and at most 5 s. A first viewer with a max age gets the fetched groups too, after its first.
-- **Test:** `gateway::cold_tracks`, whose two moq-lite tests fail with the old gateway. The third is expected to fail.
+- **Test:** `gateway::cold_tracks`, whose two moq-lite tests fail with the old gateway. The third, `moq_transport_viewer_of_a_native_track_starts_at_the_group_that_it_names`, is expected to fail.

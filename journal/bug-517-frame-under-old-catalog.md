@@ -8,4 +8,4 @@
 - **Not built:** A longer common wait, which delays every viewer. A table of announcements for each session, whose memory is sessions times broadcasts. Hiding the route from stalled viewers by their hop ids, of which a route holds 32.
 - **What remains:** moq-transport 14 and 16 still fail that test, in both directions of the stall; 18 and 22 passed it. The library multiplexes the earlier drafts' requests on one control stream, which the gateway would have to rewrite.
 - **Cost:** Above 100 ms of round trip, a viewer's switch takes that round trip and 100 ms instead of 200 ms. A client that ignores the stream would wait 60 s.
-- **Test:** `gateway::announcements::request_that_crosses_a_retraction_gets_no_frame_of_the_next_encoder`, which fails with the old gateway. Its moq-transport variant is expected to fail.
+- **Test:** `gateway::announcements::request_that_crosses_a_retraction_gets_no_frame_of_the_next_encoder`, which fails with the old gateway. `moq_transport_request_that_crosses_a_retraction_gets_no_frame_of_the_next_encoder` is expected to fail.

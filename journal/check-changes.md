@@ -166,3 +166,30 @@ of denied content, and since bug 543 an encoder is asked for, and so learns, the
 |---|---|
 | CI runs `overload-busy-cores` on a release build | Debug assertions, in that case alone. Its plan and limits are the same. |
 | "moq-transport-22 delivers every frame" | If the stock importer's exit aborts its tracks, the exporter's status and the last second. That is bug 579, which has its own expected failure. Every other run is judged as before. |
+
+## Changes in 0.5.0 from 74e88ae2 to aa91d1dd
+
+An independent model reviewer, which wrote none of them, read every change to an existing check. It ran only the cases of bugs 507, 566 and 568, and their controls, on a release build of aa91d1dd.
+
+### Less strict
+
+| Change | Was the old check wrong? | What is now accepted |
+|---|---|---|
+| Round trip on moq-transport 22 (3d53f0a5, 32ed023e) | No: it showed bug 579, which is open. | After an abort in the gateway's own log, at any time of the run, any status of the exporter and the loss of the last second. The status is bug 579. The lost second is needless: all 41 runs with an abort had every frame. |
+| Oracle: `has_missed_backup` (de9eaae9) | It forbade the fix of bug 238, in which a healthy source yields to a lesser one for frames that would be lost. P1's rule for two live sources forbids that too, and P1's rule against loss requires it. | More than that fix needs. While such a frame is undelivered, every `superseded` of the epoch passes, also one that drops a stopped epoch's tail. The frame has no maximum age, and need not be delivered. The fault need not have hidden it: any later fault or slow link on its paths counts. For a track with intervals above 600 ms, the frame needs no stall. |
+| The case of bug 568 left CI (74e88ae2) | Not shown. Its limit is 2 s; the 250 ms that a busy host can exceed are the product's. | No test in CI shows that fix. The case passed 4 of 4 runs, with both ends after 0.1 s. |
+| `overload-busy-cores` on a release build (90685ad6) | Probably: a debug build needs 1.8 to 1.96 of the two cores without a fault, and the case assumes spare capacity. | No debug assertion or overflow check runs in that case. The profile `sim` has both at release speed. |
+| The HLS recipe waits 4 s (db49123a) | The recipe was wrong, and the test that runs it is unchanged. | That test no longer has a switch at the export's start. What remains of bug 571 is in the manual, but has no known-issues row and no expected failure. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| Oracle: `outranks` knows a source's `id` (2f7ed6d8) | The old one was wrong for equal ranks. A tie is now judged like any other rank: the lesser source is refused, and the greater one has the usual excuses. |
+| `seeds.rs`, and the tests of bugs 221, 222 and 611 | Expected failures now must pass. Their scenarios and seeds are unchanged, and 221 and 611 have more cases. |
+| The case of bug 507 (dc42c73f) | The old one had begun to pass while the bug was open. A group that is 26 s old is within the promised 30 s. The case fails, and its control, now at the same age, passes. |
+| The case of bug 566 | Stricter: it requires exact timestamps. It fails by 633 ms, and its control passes with 0 ms. |
+| The cases of bug 570 | The verdict's code is unchanged. The row of 570 has the variant that still fails. The former row must pass, and is listed under 565, because every row of an open id is expected to fail. |
+| `open_bugs.txt` without 237, 238, 415, 551, 554, 569 and 709 | Their cases now must pass, but CI runs only those with a `!`. The remainders of 238, 415 and 709 have `should_panic` tests. |
+| `continuity.rs` | Stricter: `check_outage` also reads a frame of each group. |
+| `drain_after_new_epoch.py`, the cases' ports, `wire.rs`, `tokens.rs` | New variants and shared set-up. No assertion changed. |

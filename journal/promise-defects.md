@@ -5,8 +5,8 @@ This page has the evidence as of 7232cd8. Where an entry records a fix, the entr
 
 ## Seeds
 
-Of the 40,000 from 600,000 and the 10,000 dense ones from 3,000,000, only 602951 fails at a658b35, with a needless gap. It is undiagnosed, and saved in
-`failing-scenarios/`. All pass at 8123eaf, before a subscriber could split with unknown rates. That change stays, because it ends a loss in 7 of 10 replays.
+Of the 40,000 from 600,000 and the 10,000 dense ones from 3,000,000, only 602951 fails at a658b35, with a needless gap. It passes now, as the saved scenario
+`needless-gap-602951` (bug 612). All pass at 8123eaf, before a subscriber could split with unknown rates. That change stays, because it ends a loss in 7 of 10 replays.
 
 ## On hosts that are short of CPU
 
