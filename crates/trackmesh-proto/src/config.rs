@@ -1,5 +1,6 @@
 //! Protocol settings and their defaults.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::dial::MAX_REDIAL_DELAY;
@@ -104,7 +105,7 @@ pub struct RelayConfig {
     /// How long a relay that dials or has had a link may have none, and stay ready (L3). `None` is for ever.
     pub isolation_timeout: Option<Duration>,
     /// No client gets a track below these, and no peer gets one from a local publisher.
-    pub denied_prefixes: PrefixSet,
+    pub denied_prefixes: Arc<PrefixSet>,
     pub timers: Timers,
     pub limits: Limits,
 }
@@ -119,7 +120,7 @@ impl RelayConfig {
             session_descriptor_count: usize::MAX,
             admin_address: String::new(),
             isolation_timeout: Some(Duration::from_secs(5)),
-            denied_prefixes: PrefixSet::new(),
+            denied_prefixes: Arc::default(),
             timers,
             limits,
         }

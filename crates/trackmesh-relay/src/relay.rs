@@ -76,8 +76,10 @@ impl Relay {
 
     /// Applies `config`, which closes the sessions whose credentials it does not accept.
     pub fn set_config(&self, config: Config) {
-        self.config.0.send_replace(Arc::new(config));
+        let previous_config = self.config.0.send_replace(Arc::new(config));
         self.update_protocol_config();
+        // Otherwise the core would free the previous deny list, while no session is served.
+        drop(previous_config);
     }
 
     /// Records whether the peer `address` leads to this relay itself. Returns whether that is a change.

@@ -15,8 +15,9 @@ use crate::path::PathRanges;
 use crate::responder::DenialPolicy;
 use crate::routing::Router;
 use crate::slot::Slot;
+use crate::store::TrackStore;
 use crate::wire::{DenialEntry, SessionMessage, TrackMessage};
-use crate::{CloseReason, Epoch, OriginId, Path, PeerKind, PrefixSet, Scope, Timestamp};
+use crate::{CloseReason, Epoch, OriginId, Path, PeerKind, Prefix, PrefixSet, Scope, Timestamp};
 
 pub(super) struct Denials {
     prefixes: Arc<PrefixSet>,
@@ -29,9 +30,9 @@ pub(super) struct Denials {
 }
 
 impl Denials {
-    pub fn new(now: Timestamp, prefixes: &PrefixSet) -> Self {
+    pub fn new(now: Timestamp, prefixes: &Arc<PrefixSet>) -> Self {
         Self {
-            prefixes: Arc::new(prefixes.clone()),
+            prefixes: prefixes.clone(),
             unreviewed_paths: BTreeMap::new(),
             lifts: Lifts::default(),
             backups: DenialBackups::new(prefixes),
@@ -46,23 +47,22 @@ impl Denials {
     }
 
     /// Replaces the prefixes. Each session's policy must be rebuilt before its next output.
-    pub fn set_prefixes(&mut self, node: &mut Node, forwarder: &mut Forwarder, prefixes: &PrefixSet) {
+    /// No session is served during the call, so only the prefixes that have tracks cost more than a comparison.
+    pub fn set_prefixes(&mut self, node: &mut Node, forwarder: &mut Forwarder, prefixes: &Arc<PrefixSet>) {
         let (removed, added) = self.prefixes.compute_edit(prefixes);
-        self.prefixes = Arc::new(prefixes.clone());
+        self.prefixes = prefixes.clone();
+        if removed.is_empty() && added.is_empty() {
+            return;
+        }
+        let store = &forwarder.get_supply().store;
+        let [lifted, denied] = [&removed, &added].map(|prefixes| list_prefixes_with_tracks(store, prefixes));
         let lifted_at = LiftTime::from_age(node.now(), Duration::ZERO);
-        for prefix in &removed {
+        self.lifts.insert_times(removed, lifted_at);
+        for prefix in &lifted {
             self.lifts.insert_prefix(&mut node.context, forwarder, prefix, lifted_at);
         }
-        if !(removed.is_empty() && added.is_empty()) {
-            self.backups.update_entries(node, &self.prefixes, &self.lifts);
-        }
-        let index = forwarder.get_supply().store.get_index();
-        let changed = PrefixSet::from_iter(
-            removed
-                .into_iter()
-                .chain(added)
-                .filter(|prefix| index.has_tracks(Scope::ANY, &prefix.to_range())),
-        );
+        self.backups.update_entries(node, &self.prefixes, &self.lifts);
+        let changed = PrefixSet::from_iter(lifted.into_iter().chain(denied));
         if changed.is_empty() {
             return;
         }
@@ -178,6 +178,20 @@ impl Denials {
     pub fn remove_session(&mut self, slot: Slot) {
         self.unreviewed_paths.remove(&slot);
     }
+}
+
+/// Lists those of `prefixes` that contain a track. They must be sorted and not nested.
+fn list_prefixes_with_tracks(store: &TrackStore, mut prefixes: &[Prefix]) -> Vec<Prefix> {
+    let (mut found, end) = (Vec::new(), Prefix::root().to_range().end);
+    while let Some(first) = prefixes.first()
+        && let Some(id) = store.get_index().iter_range(Scope::ANY, first.clone()..end.clone()).next()
+    {
+        let path = &store[id].path;
+        let (preceding, following) = prefixes.split_at(prefixes.partition_point(|prefix| prefix <= path));
+        found.extend(preceding.last().filter(|prefix| prefix.contains(path)).cloned());
+        prefixes = following;
+    }
+    found
 }
 
 /// Passes a `DENY` from the neighbour in `sender` down the interest tree, unless a withdrawal here will.

@@ -83,6 +83,11 @@ impl Lifts {
         &self.times
     }
 
+    /// Records the lift of `prefixes` in linear time. Each that has tracks also needs [`Self::insert_prefix`].
+    pub fn insert_times(&mut self, prefixes: Vec<Prefix>, lifted_at: LiftTime) {
+        self.times.append(&mut prefixes.into_iter().map(|prefix| (prefix, lifted_at)).collect());
+    }
+
     /// Keeps what was published below `prefix` until `lifted_at` from being delivered.
     pub fn insert_prefix(
         &mut self,

@@ -142,7 +142,7 @@ impl Config {
                     .isolation_timeout
                     .or(defaults.isolation_timeout)
                     .filter(|timeout| !timeout.is_zero()),
-                denied_prefixes: access.deny_list.prefixes.clone(),
+                denied_prefixes: access.deny_list.prefixes.clone().into(),
                 timers: settings.timers,
                 limits: settings.limits,
                 ..defaults

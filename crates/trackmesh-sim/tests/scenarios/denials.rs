@@ -7,7 +7,7 @@ use crate::common::*;
 
 pub fn deny_prefixes(world: &mut World, relay: NodeId, prefixes: &[&str]) {
     let defaults = RelayConfig::new(world.get_name(relay).parse().unwrap());
-    let config = RelayConfig { denied_prefixes: parse_prefixes(prefixes), ..defaults };
+    let config = RelayConfig { denied_prefixes: parse_prefixes(prefixes).into(), ..defaults };
     world.update_relay(relay, |core, now| core.update_config(now, config));
 }
 
@@ -37,6 +37,25 @@ fn fetch_of_a_cached_record_is_cancelled_once_its_track_is_denied() {
     deny_prefixes(&mut world, relay, &["/league"]);
 
     assert_eq!(fetch_record(&mut world, FetchId(2)), (10, 1));
+}
+
+#[test]
+fn denial_finds_the_tracks_among_many_prefixes_without_any() {
+    let mut world = World::new(1);
+    let relay = world.add_relay("relay");
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[relay]), world.add_subscriber("subscriber", &[relay]));
+    for prefix in ["/a", "/c", "/c-1", "/d/1", "/f", "/z"] {
+        create_idle_tracks(&mut world, publisher, prefix, 2);
+    }
+    request_interest(&mut world, subscriber, &["/"]);
+    world.run_for(seconds(2));
+
+    deny_prefixes(&mut world, relay, &["/0", "/b", "/c", "/d/0", "/d/1", "/d/2", "/e", "/f", "/g", "/h"]);
+
+    let observations = collect_observations(&mut world, seconds(1));
+    let is_denial = |event: &Event| matches!(event, Event::TrackEnded { reason: EndReason::Denied, .. });
+    assert_eq!(count_events(&observations, subscriber, is_denial), 6);
 }
 
 #[test]

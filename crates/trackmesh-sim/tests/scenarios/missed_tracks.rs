@@ -183,7 +183,7 @@ fn imported_tombstone_reaches_a_relay_behind_a_full_outbox() {
         let [origin, hub, edge] = add_chain(world, LinkConfig::default());
         let isolated = world.add_relay("isolated");
         let config = trackmesh_proto::RelayConfig {
-            denied_prefixes: parse_prefixes(&["/league/denied"]),
+            denied_prefixes: parse_prefixes(&["/league/denied"]).into(),
             ..trackmesh_proto::RelayConfig::new(world.get_name(origin).parse()?)
         };
         world.update_relay(origin, |core, now| core.update_config(now, config));
