@@ -11,6 +11,9 @@ use crate::node::Node;
 pub(super) enum Drain {
     /// Clients have the grace period to move, or peers may still request retained tracks.
     Serving,
+    /// Neighbours that have ended an isolation have the grace period to request what they have missed. They get
+    /// `GOAWAY` only then, so that an earlier exit causes a prefix gap (D12).
+    Rejoining,
     /// The sessions that may still lack records, with the stream offset at which they have all.
     Flushing(BTreeMap<SessionId, Option<u64>>),
 }
@@ -20,7 +23,7 @@ impl Drain {
     pub fn advance(&mut self, node: &Node, forwarder: &Forwarder) {
         if has_only_copies(node, forwarder) {
             *self = Self::Serving;
-        } else if let Self::Serving = self {
+        } else if let Self::Serving | Self::Rejoining = self {
             *self = Self::Flushing(node.sessions.iter().map(|session| (session.id, None)).collect());
         }
         let Self::Flushing(offsets) = self else { return };

@@ -32,8 +32,12 @@ impl Relay {
             Phase::Starting => self.finish_start(node),
             Phase::Ready => {}
             Phase::Draining(drain, _) => {
+                let was_rejoining = matches!(drain, Drain::Rejoining);
                 drain.advance(node, &self.forwarder);
                 node.context.start_timer(Timer::Phase, DRAIN_CHECK_INTERVAL);
+                if was_rejoining {
+                    self.neighbours.values().for_each(|link| self.send_goaway(&mut node.context, *link));
+                }
             }
         }
     }
@@ -72,7 +76,9 @@ impl Relay {
 
     /// Tells a peer that this relay drains, if it does.
     pub fn send_goaway(&self, context: &mut Context, session: SessionId) {
-        if let Phase::Draining(_, deadline) = self.phase {
+        if let Phase::Draining(drain, deadline) = &self.phase
+            && !(matches!(drain, Drain::Rejoining) && self.neighbours.values().any(|link| *link == session))
+        {
             context.send_message(
                 session.into(),
                 SessionMessage::GoAway { deadline: deadline.duration_since(context.now) },
@@ -90,6 +96,10 @@ impl Relay {
             self.schedule_isolation(&mut node.context);
         } else if self.isolated_at.take().is_some() {
             node.context.start_timer(Timer::Tombstones, node.context.timers.retention);
+            if let Phase::Draining(drain, _) = &mut self.phase {
+                *drain = Drain::Rejoining;
+                node.context.start_timer(Timer::Phase, self.config.timers.grace_period);
+            }
         }
     }
 
@@ -119,6 +129,15 @@ impl Relay {
     }
 
     pub fn is_drained(&self, node: &Node) -> bool {
-        matches!(&self.phase, Phase::Draining(drain, _) if drain.is_complete(node, &self.forwarder))
+        matches!(&self.phase, Phase::Draining(drain, deadline)
+            if drain.is_complete(node, &self.forwarder) && !self.is_awaiting_link(node, *deadline))
+    }
+
+    /// A stop that no neighbour observes is a crash for the mesh (D12), so a drain outlasts a break of the last link,
+    /// while `deadline` leaves time to serve the neighbour that returns.
+    fn is_awaiting_link(&self, node: &Node, deadline: Timestamp) -> bool {
+        self.isolated_at.is_some_and(|time| node.now() < time + node.timers().retention)
+            && node.now() + node.timers().close_timeout < deadline
+            && self.origin_tracks.leaves.has_broken_link()
     }
 }

@@ -258,9 +258,13 @@ impl Role for Relay {
 
     fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {
         self.apply_policy(node, session);
+        let kind = node.sessions[Slot::from(session)].get_peer().kind;
+        if kind == PeerKind::Relay {
+            self.add_neighbour(node, session)?;
+        }
         self.send_goaway(&mut node.context, session);
-        match node.sessions[Slot::from(session)].get_peer().kind {
-            PeerKind::Relay => return self.add_neighbour(node, session),
+        match kind {
+            PeerKind::Relay => return Ok(()),
             PeerKind::Publisher => {
                 self.record_grant(&node.context, session);
                 let requester = self.forwarder.get_requester_mut(session.into());

@@ -23,6 +23,7 @@ mod detached_unpark;
 mod diagnostics;
 mod dialling;
 mod distant_links;
+mod drains_during_breaks;
 mod edits;
 mod epoch_counts;
 mod epoch_expiry;

@@ -54,6 +54,11 @@ impl Leaves {
         self.has_lost_only_leaves() && self.losses.values().all(has_stopped)
     }
 
+    /// For a relay without a usable link, returns whether a break may be all that separates it from a neighbour.
+    pub fn has_broken_link(&self) -> bool {
+        self.losses.values().any(|loss| matches!(loss.code, None | Some(CloseCode::ConnectionLost)))
+    }
+
     /// Must follow each change of `links`. A relay becomes a leaf only while it `is_ready`, not as it opens or closes them.
     pub fn update_links(&mut self, node: &mut Node, links: &BTreeMap<OriginId, SessionId>, is_ready: bool) {
         let have_others_drained = |link: &SessionId| {
