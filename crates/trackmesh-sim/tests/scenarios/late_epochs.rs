@@ -154,6 +154,33 @@ fn tail_that_loses_its_route_again_is_reported() {
     });
 }
 
+#[test]
+fn tail_of_a_lost_epoch_arrives_beside_a_backup_that_was_stalled() {
+    let cases = iproduct!([Break::Silent, Break::Reset], [3_000, 4_000, 5_500, 7_000].map(millis));
+    run_cases(cases, |simulation, &(kind, resume_delay)| {
+        let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+        publish_camera(simulation, backup);
+        simulation.run_for(seconds(1))?;
+        let track = publish_camera(simulation, main);
+        simulation.run_for(seconds(3))?;
+        simulation.set_frozen(backup, true);
+        simulation.run_for(seconds(1))?;
+        let cut_time = simulation.world.now();
+        kind.inject(&mut simulation.world, [main, main_origin]);
+        simulation.run_for(millis(2_500))?;
+        simulation.end_track(track);
+        for (delay, is_repair) in [(resume_delay, false), (seconds(4), true)].into_iter().sorted() {
+            simulation.run_until(cut_time + delay)?;
+            match is_repair {
+                true => kind.repair(&mut simulation.world, [main, main_origin]),
+                false => simulation.set_frozen(backup, false),
+            }
+        }
+        finish_tracks(simulation)?;
+        Reception::new(simulation, viewer, track)?.check_complete()
+    });
+}
+
 // Bug 221 is open for a tail that returns after the start of an epoch that began after its end.
 #[test]
 #[should_panic(expected = "frames are missing")]

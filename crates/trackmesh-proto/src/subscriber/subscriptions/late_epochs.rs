@@ -1,6 +1,6 @@
 //! Delivering an ended epoch that the selection has missed, between two others or within one that is still running (D8).
 //!
-//! That is a clip of a greater source, or a tail that was published before the switch away from it.
+//! That is a clip or a lost tail of a greater source, or a tail that was published before the switch away from it.
 
 use super::switch_start::MAX_SKIPPED_TIME;
 use super::{REVIEW_INTERVAL, Subscriber};
@@ -62,8 +62,10 @@ impl Subscriber {
     ) -> bool {
         let (start, first_seq) = match &self.subscriptions[&id].progress {
             Progress::Due(start) => (*start, start.seq),
-            Progress::Superseded(delivery) => (JoinPoint::default(), delivery.get_cursor()),
-            progress => unreachable!("`progress` is {progress:?}, expected a due or superseded epoch"),
+            Progress::Lost(delivery) | Progress::Superseded(delivery) => {
+                (JoinPoint::default(), delivery.get_cursor())
+            }
+            progress => unreachable!("`progress` is {progress:?}, expected a due, lost or superseded epoch"),
         };
         let end_seq = feed[id].known_end.max(feed[id].join.seq);
         let is_ready = feed.fetch_range(context, id, first_seq..end_seq)
