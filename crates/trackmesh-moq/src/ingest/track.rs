@@ -62,7 +62,11 @@ pub(super) async fn copy_track(
     let is_continuous = broadcast.is_continuous(input.name()).await;
     let path = output.get_path().clone();
     let find_start = |sequence| {
-        let lift_age = broadcast.lifted_denials.get_lift_age(&path);
+        let mut lift_age = broadcast.lifted_denials.get_lift_age(&path);
+        // The length of an IETF backlog is only an estimate, so the copy that follows a denial has none.
+        if !version.is_lite() && broadcast.was_denied(input.name()) {
+            lift_age = lift_age.map(|age| if age < MAX_AGE { Duration::ZERO } else { age });
+        }
         find_track_start(&input, sequence, version, is_migration, was_absent, lift_age)
     };
     let wait_for_removal = || async {
