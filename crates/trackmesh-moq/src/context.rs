@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use trackmesh_auth::{AccessPolicy, parse_unverified_expiry};
 use trackmesh_service::{ReloadTarget, set_reload_failed};
 
@@ -22,6 +22,8 @@ pub(crate) struct Context {
     pub token: watch::Sender<Option<String>>,
     pub certificate: Arc<Certificate>,
     pub policy: watch::Sender<AccessPolicy>,
+    /// Notified at each SIGHUP.
+    pub reloads: Notify,
     pub phase: watch::Sender<Phase>,
     pub egress: EgressHandle,
     pub sessions: SessionTable,
@@ -47,12 +49,30 @@ impl Context {
         Ok(())
     }
 
-    /// Offers the newest token again if the relays have refused it. They may have received its key since.
-    pub(crate) fn retry_refused_renewal(&self) {
-        let token = self.token.borrow().clone();
-        if let Some(token) = token.filter(|_| self.egress.get_fallback_token().is_some()) {
-            self.renew_token(&token).expect("an earlier call accepted the size of `token`");
+    /// At each reload, repeats a refused renewal if every relay now accepts its token. New encoders get the token of
+    /// a renewal at once, so it is first tried on separate sessions.
+    pub(crate) async fn retry_refused_renewals(self: Arc<Self>) {
+        loop {
+            self.reloads.notified().await;
+            let token = self.token.borrow().clone();
+            if let Some(token) = token.filter(|_| self.egress.get_fallback_token().is_some())
+                && self.is_accepted_everywhere(&token).await
+                && self.token.borrow().as_ref() == Some(&token)
+            {
+                self.renew_token(&token).expect("an earlier call accepted the size of `token`");
+            }
         }
+    }
+
+    async fn is_accepted_everywhere(&self, token: &str) -> bool {
+        let mut options = self.config.client_options.clone();
+        options.token = Some(token.into());
+        for relay in &self.config.relays {
+            if trackmesh::Subscriber::connect([relay], options.clone()).await.is_err() {
+                return false;
+            }
+        }
+        true
     }
 
     /// Reports each renewal that the relays refuse, for as long as they do.

@@ -27,7 +27,7 @@ fn reload_credentials(context: &Context) {
     let deny_list_entries = policy.deny_list.count_entries();
     context.policy.send_replace(policy);
     errors.extend(context.certificate.reload_key().err());
-    context.retry_refused_renewal();
+    context.reloads.notify_one();
     if report_reload(errors) {
         tracing::info!(deny_list_entries, "configuration reloaded");
     }

@@ -61,13 +61,14 @@ impl Gateway {
 
         let token = watch::Sender::new(config.client_options.token.clone());
         let (egress, egress_handle) = Egress::connect(&config, policy.subscribe(), token.subscribe()).await?;
-        let (phase, sessions, load) = Default::default();
+        let (reloads, phase, sessions, load) = Default::default();
         let context = Arc::new(Context {
             descriptors: DescriptorBudget::new(config.descriptor_limit, config.relays.len()),
             config,
             token,
             certificate,
             policy,
+            reloads,
             phase,
             egress: egress_handle,
             sessions,
@@ -82,6 +83,7 @@ impl Gateway {
         services.spawn(load::follow_load(context.clone()));
         services.spawn(follow_certificate(context.certificate.clone()));
         services.spawn(context.clone().monitor_renewals());
+        services.spawn(context.clone().retry_refused_renewals());
         let token_expiry = context.get_token_expiry().map(|time| time.as_secs());
         tracing::info!(%address, admin, token_expiry, "gateway is listening");
         let egress = JoinSet::from_iter([egress.serve_tracks()]);
