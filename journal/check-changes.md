@@ -167,7 +167,7 @@ of denied content, and since bug 543 an encoder is asked for, and so learns, the
 | CI runs `overload-busy-cores` on a release build | Debug assertions, in that case alone. Its plan and limits are the same. |
 | "moq-transport-22 delivers every frame" | If the stock importer's exit aborts its tracks, the exporter's status and the last second. That is bug 579, which has its own expected failure. Every other run is judged as before. |
 
-## Changes in 0.5.0 from 74e88ae2 to aa91d1dd
+## Changes in 0.5.0 from 74e88ae2 to ab67cc96
 
 An independent model reviewer, which wrote none of them, read every change to an existing check. It ran only the cases of bugs 507, 566 and 568, and their controls, on a release build of aa91d1dd.
 
@@ -193,3 +193,4 @@ An independent model reviewer, which wrote none of them, read every change to an
 | `open_bugs.txt` without 237, 238, 415, 551, 554, 569 and 709 | Their cases now must pass, but CI runs only those with a `!`. The remainders of 238, 415 and 709 have `should_panic` tests. |
 | `continuity.rs` | Stricter: `check_outage` also reads a frame of each group. |
 | `drain_after_new_epoch.py`, the cases' ports, `wire.rs`, `tokens.rs` | New variants and shared set-up. No assertion changed. |
+| `denials.rs` and `missed_tracks.rs` (d37ce601) | They follow the new type of `denied_prefixes`. No assertion changed. |
