@@ -7,6 +7,7 @@ use trackmesh_proto::{SessionEvent, TrackOptions};
 use crate::common::*;
 use crate::fixtures::*;
 use crate::grid::*;
+use crate::load_fixtures::limit_link;
 use crate::reception::*;
 use crate::source_switches::{MAIN, TwoSources, check_continuity, publish_camera};
 
@@ -369,6 +370,57 @@ fn late_backup_is_not_the_last_frame_of_an_idle_track() {
         simulation.set_track_frozen(game.main_track, false);
         simulation.run_for(seconds(1))?;
         check_starts(simulation, game.viewer, &tracks, &[0, 1, 0])?;
+        finish_tracks(simulation)
+    });
+}
+
+#[test]
+fn stall_behind_a_slow_link_does_not_wait_for_a_backup_without_a_route() {
+    run_cases(
+        iproduct!([160, 400, 800], [0, 500, 1_000].map(millis)),
+        |simulation, &(kilobit_rate, delay)| {
+            let game = Match::start(simulation, 10)?;
+            simulation.publish_track(game.main, "/league/video", TrackPattern::with_frame_bytes(8_000));
+            simulation.run_for(seconds(1))?;
+            limit_link(simulation, game.viewer_link, Some(kilobit_rate));
+            simulation.run_for(seconds(1))?;
+            simulation.world.crash_node(game.origin_links[1][0]);
+            simulation.run_for(seconds(1))?;
+            simulation.set_frozen(game.main, true);
+            simulation.run_for(millis(1_500))?;
+            simulation.set_frozen(game.main, false);
+            simulation.run_for(delay)?;
+            limit_link(simulation, game.viewer_link, None);
+            simulation.run_for(seconds(2))?;
+            let time = simulation.world.now();
+            simulation.run_for(millis(200))?;
+            Reception::new(simulation, game.viewer, game.main_track)?.find_arrival_after(time).map(drop)
+        },
+    );
+}
+
+#[test]
+fn backup_that_is_first_announced_after_a_stall_is_not_the_last_frame_of_an_idle_track() {
+    run_cases([()], |simulation, ()| {
+        let sources = TwoSources::start(simulation, true)?;
+        let main_track = publish_camera(simulation, sources.main);
+        simulation.publish_track(sources.main, "/league/audio", TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+        let backup_link = [sources.backup, sources.edge];
+        Break::Silent.inject(&mut simulation.world, backup_link);
+        let tracks = [main_track, publish_camera(simulation, sources.backup)];
+        simulation.run_for(millis(500))?;
+        simulation.set_frozen(sources.main, true);
+        simulation.run_for(seconds(3))?;
+        simulation.set_frozen(sources.main, false);
+        simulation.run_for(seconds(2))?;
+        simulation.set_track_frozen(main_track, true);
+        Break::Silent.repair(&mut simulation.world, backup_link);
+        simulation.run_for(seconds(3))?;
+        check_starts(simulation, sources.viewer, &tracks, &[0])?;
+        simulation.set_track_frozen(main_track, false);
+        simulation.run_for(seconds(1))?;
+        check_starts(simulation, sources.viewer, &tracks, &[0, 1, 0])?;
         finish_tracks(simulation)
     });
 }

@@ -112,7 +112,13 @@ fn iter_running_predecessors(
 
 impl Subscriber {
     /// Follows the return of the route or the source of the delivered epoch `id`.
-    pub(super) fn start_stall_recovery(&mut self, context: &Context, feed: &Feed, id: TrackId) {
+    pub(super) fn start_stall_recovery(
+        &mut self,
+        context: &Context,
+        feed: &Feed,
+        id: TrackId,
+        awaits_routes: bool,
+    ) {
         let subscription = &self.subscriptions[&id];
         // The break may have begun before the first record of this delivery.
         let switched_at = self.tombstones.get_delivered_until(&feed[id].path).unwrap_or_default();
@@ -129,7 +135,7 @@ impl Subscriber {
                 .entry(id)
                 .and_modify(|recovery| recovery.step = Step::new(context.now))
                 .or_insert_with(|| MissedStalls {
-                    awaits_routes: true,
+                    awaits_routes,
                     ..MissedStalls::new(context.now, start_time)
                 });
             self.request_listing(context.now, id, start_time);
@@ -352,6 +358,11 @@ impl Subscriber {
                 Some(Stall { period, .. })
                     if limit < cursor && period.end < period.start + MIN_PAST_STALL =>
                 {
+                    Some(Vec::new())
+                }
+                // No record of this epoch would follow the backup's older ones.
+                Some(stall) if limit < cursor && cursor >= feed[id].known_end && !feed[id].is_ended => {
+                    self.unreplaced_stalls.insert(context, &feed[id].path, stall);
                     Some(Vec::new())
                 }
                 Some(stall) => self.try_replace_stall(context, feed, id, &mut recovery.step, stall),
