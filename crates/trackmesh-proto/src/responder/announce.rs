@@ -113,7 +113,7 @@ impl Responder {
 
     /// Returns whether track `id` has stopped, and its first announcement is still queued.
     pub fn has_queued_announcement(&self, id: TrackId) -> bool {
-        self.stopped_tracks.contains(&id) || self.deferred_tracks.contains_key(&id)
+        self.stopped_tracks.contains(&id) || self.deferred_tracks.contains(&id)
     }
 
     pub fn has_deferred_announcements(&self) -> bool {
@@ -123,9 +123,9 @@ impl Responder {
     /// Schedules the announcements that have waited for an earlier epoch. Those that still must are deferred again.
     pub fn retry_deferred_announcements(&mut self, context: &mut Context, store: &TrackStore) {
         context.budget.spend(Work::Visit, self.deferred_tracks.len());
-        for (id, has_stopped) in std::mem::take(&mut self.deferred_tracks) {
+        for id in std::mem::take(&mut self.deferred_tracks) {
             let Some(track) = store.get(id) else { continue };
-            self.stopped_tracks.extend(has_stopped.then_some(id));
+            self.stopped_tracks.insert(id);
             self.scheduled_epochs.extend(track.path_id.map(|path_id| (path_id, id)));
             self.listings.insert_changed_track(id);
         }
@@ -209,7 +209,7 @@ impl Responder {
             }
         }
         let mut entry = self.cursors.find(id);
-        if self.deferred_tracks.remove(&id) == Some(true) {
+        if self.deferred_tracks.remove(&id) {
             self.stopped_tracks.insert(id);
         }
         // A peer that is not yet synced gets its `SYNCED` only after the same listings.
@@ -218,7 +218,8 @@ impl Responder {
                 && self.state.get_synced().get(*scope).covers(&track.path)
         };
         if entry.is_none() && !self.policy.names_origins && scopes.iter().any(is_deferred) {
-            self.deferred_tracks.insert(id, self.stopped_tracks.remove(&id));
+            self.stopped_tracks.remove(&id);
+            self.deferred_tracks.insert(id);
             return;
         }
         // Announcements come first, so that the cursor runs on when a track changes origin (D9).
@@ -226,7 +227,8 @@ impl Responder {
         for scope in scopes.iter().copied() {
             let availability = self.get_permitted_availability(provider, id, scope);
             // A relay's track that has expired in the queue is announced and then withdrawn, so that it is named (P4).
-            let has_expired = availability == Availability::Gone
+            // A pending one may expire with no further visit.
+            let has_expired = matches!(availability, Availability::Gone | Availability::Pending)
                 && entry.is_none()
                 && !track.origins.is_empty()
                 && self.stopped_tracks.contains(&id)

@@ -94,8 +94,9 @@ pub(crate) struct Responder {
     /// The live streams that have waited for a repair since their last chunk. A flag would add 8 bytes to a cursor.
     repair_waits: BTreeMap<TrackId, cursor::RepairWait>,
     held_fetches: held_fetches::HeldFetches,
-    /// The tracks whose first announcement waits for an earlier epoch, each with whether it was in `stopped_tracks`.
-    deferred_tracks: BTreeMap<TrackId, bool>,
+    /// The tracks whose first announcement waits for an earlier epoch. They join `stopped_tracks` afterwards,
+    /// because their origin may have been lost meanwhile.
+    deferred_tracks: BTreeSet<TrackId>,
     overdue_routes: overdue::OverdueRoutes,
     send_buffer: SendBuffer,
     scheduler: Scheduler,
@@ -238,7 +239,7 @@ impl Responder {
             skip_starts: BTreeMap::new(),
             repair_waits: BTreeMap::new(),
             held_fetches: Default::default(),
-            deferred_tracks: BTreeMap::new(),
+            deferred_tracks: BTreeSet::new(),
             cursors,
             send_buffer,
             scheduler,

@@ -129,6 +129,31 @@ fn first_clip_of_a_new_origin_precedes_the_later_clips_of_another() {
 }
 
 #[test]
+fn track_that_waits_for_a_new_origin_is_delivered_if_its_own_origin_crashes() {
+    run_cases([230, 260, 300].map(millis), |simulation, &delay| {
+        let [far, edge, near] = add_chain(&mut simulation.world, LinkConfig::default());
+        simulation.world.update_link(far, edge, |link| link.delay = millis(200));
+        let [far_source, near_source] = [("far-source", far), ("near-source", near)]
+            .map(|(name, origin)| Encoder::DEFAULT.add_publisher(&mut simulation.world, name, origin));
+        let viewer = add_viewer(simulation, edge, "/league");
+        simulation.run_for(seconds(5))?;
+        simulation.begin_faults();
+        simulation.publish_track(near_source, "/league/match-17/score", TrackPattern::VIDEO);
+        simulation.run_for(seconds(3))?;
+
+        simulation.publish_track(far_source, "/league/match-17/audio", TrackPattern::VIDEO);
+        simulation.run_for(delay)?;
+        let track = simulation.publish_track(near_source, "/league/match-17/video", TrackPattern::VIDEO);
+        let started_at = simulation.world.now();
+        simulation.run_for(millis(200))?;
+        simulation.world.crash_node(near);
+
+        simulation.run_for(seconds(5))?;
+        Reception::new(simulation, viewer, track)?.check_delivered(started_at..started_at + millis(150))
+    });
+}
+
+#[test]
 fn brief_second_source_causes_no_repeat_of_the_first() {
     let priorities = [DEFAULT_PRIORITY, DEFAULT_PRIORITY + 1];
     let cases = iproduct!(0..3, priorities, [200, 800, 3_000].map(millis), [50, 1_000], [false, true]);
