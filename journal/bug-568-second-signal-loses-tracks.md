@@ -5,4 +5,4 @@
 - **Cause:** The tracks waited 3 s for the encoder's next session, and the process exited after 250 ms without ending them.
 - **Fix:** That wait ends when the 250 ms begin.
 - **Cost:** None measured.
-- **Test:** `e2e/cases/run.sh 568`, which fails without the fix. CI does not run it, because a busy host can exceed the 250 ms.
+- **Test:** `e2e/cases/run.sh 568`, which fails without the fix. A busy host can exceed the 250 ms, so the bug stays listed, and its case may fail in CI.

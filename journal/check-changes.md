@@ -165,7 +165,7 @@ of denied content, and since bug 543 an encoder is asked for, and so learns, the
 | Change | What is no longer checked |
 |---|---|
 | CI runs `overload-busy-cores` on a release build | Debug assertions, in that case alone. Its plan and limits are the same. |
-| "moq-transport-22 delivers every frame" | If the stock importer's exit aborts its tracks, the exporter's status and the last second. That is bug 579, which has its own expected failure. Every other run is judged as before. |
+| "moq-transport-22 delivers every frame" | If the stock importer's exit aborts its tracks, the exporter's status. That is bug 579, which has its own expected failure. Every other run is judged as before. |
 
 ## Changes in 0.5.0 from 74e88ae2 to ab67cc96
 
@@ -180,6 +180,8 @@ An independent model reviewer, which wrote none of them, read every change to an
 | The case of bug 568 left CI (74e88ae2) | Not shown. Its limit is 2 s; the 250 ms that a busy host can exceed are the product's. | No test in CI shows that fix. The case passed 4 of 4 runs, with both ends after 0.1 s. |
 | `overload-busy-cores` on a release build (90685ad6) | Probably: a debug build needs 1.8 to 1.96 of the two cores without a fault, and the case assumes spare capacity. | No debug assertion or overflow check runs in that case. The profile `sim` has both at release speed. |
 | The HLS recipe waits 4 s (db49123a) | The recipe was wrong, and the test that runs it is unchanged. | That test no longer has a switch at the export's start. What remains of bug 571 is in the manual, but has no known-issues row and no expected failure. |
+
+After this review, the round trip again requires every frame, and `has_missed_backup` excuses only an epoch that is live. Bugs 568 and 571 have known-issues rows, and CI runs the case of 568.
 
 ### As strict, or stricter
 

@@ -19,7 +19,7 @@ The debug build failed 2 of 3 runs, one beside a compiler and one with stolen ti
 ## "moq-transport-22 delivers every frame"
 
 It failed in 2 of 320 runs of a 1 s version beside busy loops, with `remote error: code=0` from the exporter. The cause is bug 579, and after the fix of bug 576
-it failed the exporter in about 1 run of 10. The test now reads the abort in the ingest gateway's log. Only then may the exporter fail and omit the last second.
+it failed the exporter in about 1 run of 10. The test now reads the abort in the ingest gateway's log. Only then may the exporter fail.
 A first version accepted only `Stream(Cancel)`, and still failed 3 of 552 runs. The one whose log was kept had `Dropped`.
 The present one passed 285 of 285, of which 41 had an abort and still every frame.
 

@@ -45,13 +45,12 @@ for (const version of ["moq-lite-06", "moq-transport-22"]) {
       }
       await waitUntil("the exporter exits", () => exporter.child.exitCode !== null);
       // On IETF the importer exits without ending its tracks, and the moq crates sometimes report them as aborted instead
-      // of the close (bug 579). The exporter then fails, and may omit the last second, whose groups were open.
+      // of the close (bug 579). The exporter then fails.
       const isAborted = version === "moq-transport-22" && /aborted the track .* error=(?!Session)/.test(ingest.getOutput());
       if (isAborted) test.diagnostic("the importer has aborted its tracks");
       else assert.equal(exporter.child.exitCode, 0, exporter.getOutput());
       for (const stream of ["v", "a"]) {
         const [actual, expected] = await Promise.all([OUTPUT, SOURCE].map((path) => listChecksums(path, stream)));
-        if (isAborted) expected.splice(Math.max(actual.length, Math.floor((expected.length * (DURATION_S - 1)) / DURATION_S)));
         assert.equal(actual.length, expected.length, `${actual.length} of ${expected.length} frames in stream ${stream}`);
         assert.deepEqual(actual, expected);
       }

@@ -124,7 +124,8 @@ impl SubscriberModel {
             let started_epochs = self.list_started_epochs(&track);
             track.has_missed_epoch(&started_epochs, |epoch| {
                 self.skipped_epochs.contains_key(&epoch) || self.finished_epochs.contains(&epoch)
-            }) || track.has_missed_backup(&started_epochs, &self.deliveries[&epoch])
+            }) || track.publication.is_live()
+                && track.has_missed_backup(&started_epochs, &self.deliveries[&epoch])
         };
         let delivery = self.deliveries.get_mut(&epoch).expect("an active epoch has a delivery");
         track.check_stall_is_reported(delivery)?;
