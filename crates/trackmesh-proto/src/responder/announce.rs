@@ -15,6 +15,7 @@ use crate::limits::MAX_FRAGMENT_BYTES;
 use crate::stall_detector::MIN_PAST_STALL;
 use crate::statistics::Counter;
 use crate::store::{EntryId, Track, TrackId, TrackStore};
+use crate::timer::Timer;
 use crate::wire::{AgeTiming, TrackMessage, UnparkRun};
 use crate::{Alias, Prefix, Scope, Seq};
 
@@ -25,6 +26,9 @@ const MAX_VISIT_COUNT: usize = 2 * SLICE_LENGTH;
 /// A full batch still takes this many remaining epochs of one path, up to the size of one record. If records separated
 /// their announcements on a slow link, a subscriber would replace the later epoch with an earlier one (S3).
 const MAX_ADJACENT_EPOCHS: usize = 128;
+
+/// How often a deferred announcement is examined.
+const DEFERRAL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// The output for one slice of tracks. `UNPARK` comes last, so that consecutive aliases form runs.
 struct RouteOutput<'a, 'b> {
@@ -217,7 +221,16 @@ impl Responder {
             provider.awaits_earlier_epoch(id, *scope)
                 && self.state.get_synced().get(*scope).covers(&track.path)
         };
-        if entry.is_none() && !self.policy.names_origins && scopes.iter().any(is_deferred) {
+        // A pending track is not announced anew, and would expire with no further visit.
+        let is_pending = |scope: &Scope| {
+            self.stopped_tracks.contains(&id)
+                && self.get_permitted_availability(provider, id, *scope) == Availability::Pending
+        };
+        if entry.is_none()
+            && !self.policy.names_origins
+            && scopes.iter().any(|scope| is_deferred(scope) || is_pending(scope))
+        {
+            context.timer_table.set_if_earlier(Timer::NewClaims, context.now + DEFERRAL_INTERVAL);
             self.stopped_tracks.remove(&id);
             self.deferred_tracks.insert(id);
             return;
@@ -227,8 +240,7 @@ impl Responder {
         for scope in scopes.iter().copied() {
             let availability = self.get_permitted_availability(provider, id, scope);
             // A relay's track that has expired in the queue is announced and then withdrawn, so that it is named (P4).
-            // A pending one may expire with no further visit.
-            let has_expired = matches!(availability, Availability::Gone | Availability::Pending)
+            let has_expired = availability == Availability::Gone
                 && entry.is_none()
                 && !track.origins.is_empty()
                 && self.stopped_tracks.contains(&id)
