@@ -3,5 +3,6 @@
 - **Found by:** an independent model tester (the last fixes of the core). It was a regression from the fix of bug 243.
 - **Symptom:** A track began while the edge awaited a new origin's listing, and its own origin was killed 0.2 s later. The viewer got neither its frames nor a notice.
 - **Cause:** When the wait ended the track was pending, which is not announced anew, and no later change visited it.
-- **Fix:** A deferred track counts as stopped afterwards. A stopped track without an announcement is announced as detached if it is pending, as it already was if it had expired.
+- **Fix:** A deferred track counts as stopped afterwards. A stopped track without an announcement stays deferred while it is pending, and is announced as detached if it then expires.
 - **Test:** `succession::track_that_waits_for_a_new_origin_is_delivered_if_its_own_origin_crashes`, in which 3 of 3 cases fail without the fix, and `e2e/cases/run.sh 253`.
+- **What failed:** Announcing a pending track as detached at once. A change of path then caused a false `track_interrupted` in 11 of 40,000 seeds, such as 703178.
