@@ -222,14 +222,14 @@ impl Responder {
                 && self.state.get_synced().get(*scope).covers(&track.path)
         };
         // A pending track is not announced anew, and would expire with no further visit.
-        let is_pending = |scope: &Scope| {
+        let is_pending = || {
+            let availabilities =
+                scopes.iter().map(|scope| self.get_permitted_availability(provider, id, *scope));
             self.stopped_tracks.contains(&id)
-                && self.get_permitted_availability(provider, id, *scope) == Availability::Pending
+                && availabilities.clone().any(|availability| availability == Availability::Pending)
+                && availabilities.filter_map(Availability::to_announced_state).next().is_none()
         };
-        if entry.is_none()
-            && !self.policy.names_origins
-            && scopes.iter().any(|scope| is_deferred(scope) || is_pending(scope))
-        {
+        if entry.is_none() && !self.policy.names_origins && (scopes.iter().any(is_deferred) || is_pending()) {
             context.timer_table.set_if_earlier(Timer::NewClaims, context.now + DEFERRAL_INTERVAL);
             self.stopped_tracks.remove(&id);
             self.deferred_tracks.insert(id);
