@@ -6,3 +6,4 @@
 - **Fix:** A deferred track counts as stopped afterwards. A stopped track without an announcement stays deferred while it is pending, and is announced as detached if it then expires.
 - **Test:** `succession::track_that_waits_for_a_new_origin_is_delivered_if_its_own_origin_crashes`, in which 3 of 3 cases fail without the fix, and `e2e/cases/run.sh 253`.
 - **What failed:** Announcing a pending track as detached at once. A change of path then caused a false `track_interrupted` in 11 of 40,000 seeds, such as 703178.
+  Deferring a track that was pending in one class and live in another skipped a clip in 2 of them, such as 717652.

@@ -66,7 +66,9 @@ Seeds 0 to 999 and 700,000 to 704,999 found these before the release. The first 
 |---|--:|--:|
 | d939784 | 19, and two batches of 1,000 hung (bug 322) | 1 |
 | a7f40b4 | 12 | 0 |
+| 50ca743 | 9 | 0 |
 
-Those 12 are 701524, 702651, 705240 and 726510 (bug 631); 721237, 722622 and, by its symptom, 732854 (710); 706017 (633); 713307 (234); 726223 (235);
+Those 9 are the four of bug 631 below, 713307 (234), 731927 (256), 736794 (633), 731203 (638) and 725006 (713).
+The 12 were 701524, 702651, 705240 and 726510 (bug 631); 721237, 722622 and, by its symptom, 732854 (710); 706017 (633); 713307 (234); 726223 (235);
 729856 (711); and 736794. The last has the violation of 633, was not among the failures at 12423f9, and is not diagnosed.
 With `--storm`, 5 of the first 5,600 seeds failed at about c61b316. That range was not run again.
