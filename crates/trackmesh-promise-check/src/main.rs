@@ -5,11 +5,11 @@
 
 mod cases;
 mod history;
-mod judge;
 mod payload;
 mod plan;
 mod report;
 mod run;
+mod verify;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::num::NonZeroUsize;
@@ -148,7 +148,7 @@ fn run_case(
     let log_line = format!("logs: {}", output_directory.display());
     let history =
         run::run_plan(&plan, binaries, &output_directory).inspect_err(|_| lines.push(log_line.clone()))?;
-    let violations = judge::judge_history(&plan, &history);
+    let violations = verify::judge_history(&plan, &history);
     lines.push(report::format_measurements(&plan, &history));
     lines.extend(report::summarize_violations(&violations));
 

@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 
 use crate::history::History;
-use crate::judge::Violation;
 use crate::payload::FrameId;
 use crate::plan::{Plan, Seconds};
+use crate::verify::Violation;
 
 /// Describes a run in figures, none of which is judged.
 ///

@@ -165,3 +165,16 @@ impl fmt::Display for RelayId {
         formatter.pad(&self.0)
     }
 }
+
+/// The index of a track in its store. It is reused after the track is freed.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub(crate) struct TrackId(pub u32);
+
+impl TrackId {
+    pub const MAX: Self = Self(u32::MAX);
+
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}

@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::Timestamp;
-use crate::client::MIN_OVERLOAD_LAG;
 
+/// A keyframe on a link that is not full waits for less than this.
+pub(crate) const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(350);
 /// Bounds the recorded pauses. Each lasts at least 10 ms, so they span at least 2.5 s.
 const MAX_PAUSE_COUNT: usize = 256;
 

@@ -4,8 +4,8 @@ use crate::OriginId;
 use crate::Scope;
 use std::collections::BTreeMap;
 
+use crate::ids::TrackId;
 use crate::slot::Slot;
-use crate::store::TrackId;
 use crate::{SessionId, Timestamp};
 
 /// Unfinished work is a timer that is due at once, so it continues after the other due timers.
@@ -57,7 +57,7 @@ pub(crate) enum Timer {
     /// The publisher's flush may be complete (D9).
     Confirm(Slot),
     /// The interest of lost links is examined (D9).
-    LostInterest,
+    OutageTracker,
     /// Upstreams that lag are examined, or interest returns to a cheaper path (R9).
     Balance,
     /// The demand for the origin is being copied to its shares, or removed from them.
@@ -89,12 +89,12 @@ pub(crate) enum Timer {
 
 /// Each lane gets its own work budget, because hundreds of thousands of tracks can time out together.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Lane {
+pub(crate) enum TimerQueue {
     Sessions,
     Tracks,
 }
 
-impl Lane {
+impl TimerQueue {
     pub const ALL: [Self; 2] = [Self::Sessions, Self::Tracks];
 
     fn from_timer(timer: Timer) -> Self {
@@ -112,7 +112,7 @@ type Position = (Timestamp, u64);
 #[derive(Debug, Default)]
 pub(crate) struct TimerTable {
     positions: BTreeMap<Timer, Position>,
-    lanes: [BTreeMap<Position, Timer>; 2],
+    queues: [BTreeMap<Position, Timer>; 2],
     set_count: u64,
 }
 
@@ -125,12 +125,12 @@ impl TimerTable {
     pub fn set(&mut self, timer: Timer, deadline: Timestamp) {
         if self.get(timer) != Some(deadline) {
             self.set_count += 1;
-            let (position, lane) =
-                ((deadline, self.set_count), &mut self.lanes[Lane::from_timer(timer) as usize]);
+            let (position, queue) =
+                ((deadline, self.set_count), &mut self.queues[TimerQueue::from_timer(timer) as usize]);
             if let Some(old_position) = self.positions.insert(timer, position) {
-                lane.remove(&old_position);
+                queue.remove(&old_position);
             }
-            lane.insert(position, timer);
+            queue.insert(position, timer);
         }
     }
 
@@ -143,18 +143,18 @@ impl TimerTable {
 
     pub fn stop(&mut self, timer: Timer) {
         if let Some(position) = self.positions.remove(&timer) {
-            self.lanes[Lane::from_timer(timer) as usize].remove(&position);
+            self.queues[TimerQueue::from_timer(timer) as usize].remove(&position);
         }
     }
 
     #[inline]
-    pub fn get_next_deadline(&self, lane: Lane) -> Timestamp {
-        self.lanes[lane as usize].first_key_value().map_or(Timestamp::MAX, |(position, _)| position.0)
+    pub fn get_next_deadline(&self, queue: TimerQueue) -> Timestamp {
+        self.queues[queue as usize].first_key_value().map_or(Timestamp::MAX, |(position, _)| position.0)
     }
 
-    /// Stops and returns the timer of `lane` that has been due the longest.
-    pub fn pop_expired(&mut self, lane: Lane, now: Timestamp) -> Option<Timer> {
-        let timer = self.lanes[lane as usize].first_entry().filter(|entry| entry.key().0 <= now)?.remove();
+    /// Stops and returns the timer of `queue` that has been due the longest.
+    pub fn pop_expired(&mut self, queue: TimerQueue, now: Timestamp) -> Option<Timer> {
+        let timer = self.queues[queue as usize].first_entry().filter(|entry| entry.key().0 <= now)?.remove();
         self.positions.remove(&timer);
         Some(timer)
     }
@@ -173,11 +173,11 @@ mod tests {
         table.set_if_earlier(Timer::Heartbeat, Timestamp::MAX);
         table.set(Timer::Flush, Timestamp::ZERO);
         table.stop(Timer::Flush);
-        assert_eq!(table.pop_expired(Lane::Sessions, now), Some(Timer::Heartbeat));
+        assert_eq!(table.pop_expired(TimerQueue::Sessions, now), Some(Timer::Heartbeat));
         table.set(Timer::Heartbeat, now);
 
-        let expired = Vec::from_iter(std::iter::from_fn(|| table.pop_expired(Lane::Sessions, now)));
+        let expired = Vec::from_iter(std::iter::from_fn(|| table.pop_expired(TimerQueue::Sessions, now)));
         assert_eq!(expired, [Timer::Routing, Timer::Heartbeat]);
-        assert_eq!(table.get_next_deadline(Lane::Sessions), Timestamp::MAX);
+        assert_eq!(table.get_next_deadline(TimerQueue::Sessions), Timestamp::MAX);
     }
 }

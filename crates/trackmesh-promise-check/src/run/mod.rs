@@ -20,8 +20,8 @@ pub use self::process::Binaries;
 use self::process::Launcher;
 use self::recorder::Recorder;
 use crate::history::History;
-use crate::judge::{RETENTION, is_delivery_complete};
 use crate::plan::{Node, Plan, Seconds};
+use crate::verify::{RETENTION, is_delivery_complete};
 
 /// How long after the schedule a missing frame or notice may still arrive.
 const DELIVERY_TIMEOUT: Seconds = RETENTION + 5.0;

@@ -6,9 +6,8 @@ use std::time::Duration;
 use super::overloads::REPORT_LIFETIME;
 use super::shared_bottleneck::Deferral;
 use crate::Timestamp;
+use crate::local_health::MIN_OVERLOAD_LAG;
 
-/// A keyframe on a link that is not full waits for less than this.
-pub(crate) const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(350);
 /// A queue with less lag counts as empty. A send window (L7) allows 100 ms.
 const MIN_QUEUE_LAG: Duration = Duration::from_millis(150);
 /// The lag that a keyframe, a join, a move or a pause causes stops growing within this time.

@@ -12,8 +12,8 @@ mod token;
 
 use std::time::Duration;
 
+pub(crate) use self::lag::LagSample;
 use self::lag::{BACKLOG_DURATION, LagTrend};
-pub(crate) use self::lag::{LagSample, MIN_OVERLOAD_LAG};
 pub(crate) use self::overloads::Overload;
 use self::overloads::Overloads;
 pub(crate) use self::shared_bottleneck::compute_kept_ratio;
@@ -31,6 +31,7 @@ use crate::SessionId;
 use crate::Timestamp;
 use crate::context::Context;
 use crate::limits::MAX_PROBE_ROUTE_LENGTH;
+use crate::local_health::MIN_OVERLOAD_LAG;
 use crate::node::Node;
 use crate::prober::ProbePath;
 use crate::slot::Slot;
@@ -45,7 +46,7 @@ const RETURN_DELAY: Duration = Duration::from_secs(150);
 
 /// What is known of an overload. The default of each field means unknown.
 #[derive(Default)]
-pub(crate) struct Evidence {
+pub(crate) struct OverloadReport {
     path: Option<ProbePath>,
     /// The lowest on `path`, in bytes per second.
     path_throughput: u64,
@@ -229,15 +230,26 @@ impl Client {
         if link.is_active()
             && let Some(lag) = link.lag.add_sample(context.now, sample, link.full_uplink_rank)
         {
-            self.record_overload(context, slot, Overload::Session, Evidence { lag, ..Evidence::default() });
+            self.record_overload(
+                context,
+                slot,
+                Overload::Session,
+                OverloadReport { lag, ..OverloadReport::default() },
+            );
         }
     }
 
     /// Records `overload` on the session in `slot`, unless the client may have caused it.
-    pub fn record_overload(&mut self, context: &Context, slot: Slot, overload: Overload, evidence: Evidence) {
+    pub fn record_overload(
+        &mut self,
+        context: &Context,
+        slot: Slot,
+        overload: Overload,
+        overload_report: OverloadReport,
+    ) {
         let (now, start) = (context.now, context.now.saturating_sub(BACKLOG_DURATION));
         let Link { relay_index, change_at, activated_at, throughput, .. } = *self.get_link(slot);
-        let Evidence { path, path_throughput, lag } = evidence;
+        let OverloadReport { path, path_throughput, lag } = overload_report;
         // The client's own move, pause or shortage of CPU causes a backlog, which is no evidence against a relay.
         if activated_at.is_none_or(|time| time > start)
             || change_at.is_some()
@@ -265,9 +277,12 @@ impl Client {
         path_throughput: u64,
     ) {
         self.mark_path_end(node, origin);
-        let evidence =
-            Evidence { path: origin.map(ProbePath::FromOrigin), path_throughput, ..Evidence::default() };
-        self.record_overload(&node.context, slot, Overload::Source(source_id), evidence);
+        let overload_report = OverloadReport {
+            path: origin.map(ProbePath::FromOrigin),
+            path_throughput,
+            ..OverloadReport::default()
+        };
+        self.record_overload(&node.context, slot, Overload::Source(source_id), overload_report);
     }
 
     /// Handles a publisher's `OVERLOAD`: its tracks lag on their way from `origin` to `relay`. If those are equal, it says that
@@ -291,8 +306,8 @@ impl Client {
         self.mark_path_end(node, Some(relay));
         let path =
             return_path.rchunks(MAX_PROBE_ROUTE_LENGTH).next().map(|route| ProbePath::Uplink(route.into()));
-        let evidence = Evidence { path, path_throughput, ..Evidence::default() };
-        self.record_overload(&node.context, slot, Overload::Relay(relay), evidence);
+        let overload_report = OverloadReport { path, path_throughput, ..OverloadReport::default() };
+        self.record_overload(&node.context, slot, Overload::Relay(relay), overload_report);
         // The path between two of its origins is full. Subscribers that `origin` supplies no longer report `relay`.
         if let Some((_, relay_index)) = relay_link {
             self.overloads.renew_reports(node.now(), relay_index);

@@ -19,11 +19,11 @@ impl Client {
                 other.is_active() && self.overloads.has_reports_since(other.relay_index, session.opened_at)
             };
             // A session that is still on trial may suffice, alone or in a split.
-            let is_on_trial = |other: &Link| {
+            let has_recent_migration = |other: &Link| {
                 other.is_active() && !is_overloaded(&other) && is_in_same_partition(node, link, other)
             };
             if self.overloads.has_reports(link.relay_index)
-                && !self.links.iter().any(is_on_trial)
+                && !self.links.iter().any(has_recent_migration)
                 && let Some(active) = self.links.iter().find(is_overloaded)
                 && session.is_working()
                 && self.may_move_to(node, link)

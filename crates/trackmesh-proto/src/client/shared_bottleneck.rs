@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use super::lag::{BACKLOG_DURATION, MIN_OVERLOAD_LAG};
+use super::lag::BACKLOG_DURATION;
 use crate::Timestamp;
+use crate::local_health::MIN_OVERLOAD_LAG;
 
 /// Returns the part of the demand that stays behind a bottleneck which carries `carried_ratio` of it. That uses 87% of
 /// the capacity after a slight overload, and 69% after a twofold one, whose longer queue must drain as soon.

@@ -185,7 +185,7 @@ impl Client {
     /// Starts, changes or ends the split.
     pub(super) fn update_split(&mut self, node: &mut Node) {
         self.splitter.split = match self.splitter.split.take() {
-            Some(split) => self.review_split(node, split),
+            Some(split) => self.reconcile_split(node, split),
             None => self.plan_split(node),
         };
         while let Some(index) =
@@ -276,7 +276,7 @@ impl Client {
     }
 
     /// Returns what replaces `split`, or `None` if it ends.
-    fn review_split(&mut self, node: &mut Node, mut split: Split) -> Option<Split> {
+    fn reconcile_split(&mut self, node: &mut Node, mut split: Split) -> Option<Split> {
         let links = split.slots.iter().map(|slot| self.links.iter().find(|link| link.slot == *slot));
         let (now, links) = (node.now(), links.collect::<Option<Vec<_>>>()?);
         if !links[1..].iter().all(|link| self.may_split(node, [links[0], link]))

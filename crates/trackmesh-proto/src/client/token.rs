@@ -180,7 +180,7 @@ impl Client {
     }
 
     /// Returns `reason`, or else one that is no refusal if the relay in `slot` may accept another token.
-    pub fn review_close(&mut self, node: &Node, slot: Slot, reason: CloseReason) -> CloseReason {
+    pub fn reconcile_close(&mut self, node: &Node, slot: Slot, reason: CloseReason) -> CloseReason {
         if !matches!(
             reason.code,
             CloseCode::Unauthenticated | CloseCode::TokenExpired | CloseCode::Unauthorized

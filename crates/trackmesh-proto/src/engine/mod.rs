@@ -18,7 +18,7 @@ use crate::batch::Batch;
 use crate::budget::{Work, WorkBudget};
 use crate::node::Node;
 use crate::session::Session;
-use crate::timer::{Lane, Timer};
+use crate::timer::{Timer, TimerQueue};
 use crate::wire::SessionMessage;
 use crate::{CloseCode, CloseReason, SessionEvent, SessionId, SessionOptions, Timestamp};
 
@@ -81,13 +81,13 @@ impl<R: Role> Engine<R> {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
-        for lane in Lane::ALL {
+        for queue in TimerQueue::ALL {
             let context = &mut self.node.context;
             context.budget = WorkBudget::with_delay(
-                context.now.duration_since(context.timer_table.get_next_deadline(lane)),
+                context.now.duration_since(context.timer_table.get_next_deadline(queue)),
             );
             while self.node.context.budget.has_capacity()
-                && let Some(timer) = self.node.context.timer_table.pop_expired(lane, self.node.context.now)
+                && let Some(timer) = self.node.context.timer_table.pop_expired(queue, self.node.context.now)
             {
                 match timer {
                     Timer::Heartbeat => self.send_heartbeats(),
@@ -113,7 +113,8 @@ impl<R: Role> Engine<R> {
     }
 
     fn get_next_deadline(&self) -> Timestamp {
-        let [sessions, tracks] = Lane::ALL.map(|lane| self.node.context.timer_table.get_next_deadline(lane));
+        let [sessions, tracks] =
+            TimerQueue::ALL.map(|queue| self.node.context.timer_table.get_next_deadline(queue));
         sessions.min(tracks)
     }
 
@@ -136,7 +137,7 @@ impl<R: Role> Engine<R> {
             self.write_replies(slot, &mut Batch::new(&mut final_output, 2 * crate::limits::MAX_BATCH_BYTES));
             SessionMessage::Close(reason.clone()).encode(&mut final_output);
         }
-        let reason = self.role.review_close(&self.node, slot, reason);
+        let reason = self.role.reconcile_close(&self.node, slot, reason);
         let mut session = self.node.sessions.remove(slot);
         session.is_closed_by_peer = is_remote;
         self.role.handle_closed(&mut self.node, &session, &reason);

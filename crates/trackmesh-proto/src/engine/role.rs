@@ -46,7 +46,7 @@ pub(crate) trait Role {
     }
 
     /// Returns the reason that [`Self::handle_closed`] and the driver get for the close of the session in `slot`.
-    fn review_close(&mut self, _node: &Node, _slot: Slot, reason: CloseReason) -> CloseReason {
+    fn reconcile_close(&mut self, _node: &Node, _slot: Slot, reason: CloseReason) -> CloseReason {
         reason
     }
 

@@ -311,8 +311,8 @@ impl Role for Publisher {
         self.client.build_hello(session.options.relay_index)
     }
 
-    fn review_close(&mut self, node: &Node, slot: Slot, reason: CloseReason) -> CloseReason {
-        self.client.review_close(node, slot, reason)
+    fn reconcile_close(&mut self, node: &Node, slot: Slot, reason: CloseReason) -> CloseReason {
+        self.client.reconcile_close(node, slot, reason)
     }
 
     fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::demand::OriginDemand;
-use super::supply::Supply;
+use super::inbound_state::InboundState;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::{Path, Prefix, PrefixSet, Scope};
@@ -60,7 +60,7 @@ impl AwaitedDemand {
     }
 }
 
-impl Supply {
+impl InboundState {
     /// Returns whether the upstream has listed the awaited demand for `scope`.
     pub fn poll_awaited_demand(&mut self, context: &mut Context, scope: Scope) -> bool {
         let Some(mut wait) = self.awaited_demand.0.remove(&scope) else { return true };

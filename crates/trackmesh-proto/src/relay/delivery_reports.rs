@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::forwarder::Forwarder;
+use super::inbound_state::InboundState;
 use super::origin::{OriginTracks, answer_outage};
 use super::role::Relay;
-use super::supply::Supply;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::limits::MAX_QUERY_HOPS;
@@ -79,11 +79,11 @@ impl SourceReport {
 }
 
 impl DeliveryReports {
-    fn get_report(&mut self, now: Timestamp, supply: &Supply, id: TrackId) -> &mut SourceReport {
-        self.by_source.entry(supply.store[id].metadata.source.id).or_insert(SourceReport {
+    fn get_report(&mut self, now: Timestamp, inbound_state: &InboundState, id: TrackId) -> &mut SourceReport {
+        self.by_source.entry(inbound_state.store[id].metadata.source.id).or_insert(SourceReport {
             late_tracks: BTreeSet::new(),
             state: DeliveryState::Complete,
-            track: (id, supply.store[id].epoch),
+            track: (id, inbound_state.store[id].epoch),
             changed_at: now,
             next_report_at: now,
         })
@@ -98,8 +98,9 @@ impl DeliveryReports {
         id: TrackId,
         is_fetch: bool,
     ) {
-        let (now, retention, supply) = (context.now, context.timers.retention, forwarder.get_supply());
-        let Some(track) = supply.store.get(id) else { return };
+        let (now, retention, inbound_state) =
+            (context.now, context.timers.retention, forwarder.get_inbound_state());
+        let Some(track) = inbound_state.store.get(id) else { return };
         let Some(request) = forwarder.get_fan_out()[slot].find_subscription(context, id, track) else {
             return;
         };
@@ -112,7 +113,7 @@ impl DeliveryReports {
             }
         };
         if is_due {
-            let report = self.get_report(now, supply, id);
+            let report = self.get_report(now, inbound_state, id);
             if report.state != DeliveryState::Lost {
                 report.set_state(now, DeliveryState::Lost, (id, track.epoch));
             }
@@ -145,8 +146,9 @@ impl DeliveryReports {
 
     /// Follows the sweep of an ended track that this relay lacks records of.
     pub fn handle_incomplete_track(&mut self, context: &mut Context, forwarder: &Forwarder, id: TrackId) {
-        let (now, supply, fan_out) = (context.now, forwarder.get_supply(), forwarder.get_fan_out());
-        let Some(track) = supply.store.get(id) else { return };
+        let (now, inbound_state, fan_out) =
+            (context.now, forwarder.get_inbound_state(), forwarder.get_fan_out());
+        let Some(track) = inbound_state.store.get(id) else { return };
         let ended_at = track.get_join_time(now);
         // The report must arrive before the flush of that end completes.
         if now < ended_at + context.timers.retention / 4 * 3 {
@@ -164,21 +166,26 @@ impl DeliveryReports {
             request.requested_at <= ended_at && (is_live_blocked || (cursor.has_fetches && is_fetch_due))
         });
         if is_awaited {
-            self.get_report(now, supply, id).late_tracks.insert((ended_at, (id, track.epoch)));
+            self.get_report(now, inbound_state, id).late_tracks.insert((ended_at, (id, track.epoch)));
         }
     }
 
     /// Sends `lost_at_join` for some of the expired tracks, toward each origin that may have their tombstones.
-    pub fn send_expiry_reports(&mut self, context: &mut Context, supply: &Supply, router: &Router) {
+    pub fn send_expiry_reports(
+        &mut self,
+        context: &mut Context,
+        inbound_state: &InboundState,
+        router: &Router,
+    ) {
         for ((epoch, path, _), recall) in
             std::iter::from_fn(|| self.expired_tracks.pop_first()).take(MAX_EXPIRY_REPORTS)
         {
             for origin in router.find_origins(&path) {
                 context.budget.spend(Work::Visit, 1);
-                let (relay, state) = (supply.local_origin, DeliveryState::LostAtJoin);
+                let (relay, state) = (inbound_state.local_origin, DeliveryState::LostAtJoin);
                 let break_age = recall.map(|recall| recall.get_break_age(context.now));
                 let body = QueryBody::Delivery { path: path.clone(), epoch, relay, state, break_age };
-                if let Some(slot) = supply.find_upstream_slot(origin.into()) {
+                if let Some(slot) = inbound_state.find_upstream_slot(origin.into()) {
                     context.try_send_message(slot, Query::new(0, origin.into(), body).into());
                 }
             }
@@ -187,8 +194,10 @@ impl DeliveryReports {
 
     /// Sends each `DELIVERY` that is new, or due for a repetition.
     pub fn send_reports(&mut self, context: &mut Context, forwarder: &Forwarder) {
-        let (now, retention, supply) = (context.now, context.timers.retention, forwarder.get_supply());
-        let find_track = |(id, epoch): TrackKey| supply.store.get(id).filter(|track| track.epoch == epoch);
+        let (now, retention, inbound_state) =
+            (context.now, context.timers.retention, forwarder.get_inbound_state());
+        let find_track =
+            |(id, epoch): TrackKey| inbound_state.store.get(id).filter(|track| track.epoch == epoch);
         let mut lost_tracks = BTreeMap::new();
         self.join_losses.retain(|slot, (time, tracks)| {
             if let Some(&recall) = self.recalls.get(slot) {
@@ -204,7 +213,7 @@ impl DeliveryReports {
             if let Some(track) = find_track(key) {
                 send_report(
                     context,
-                    supply,
+                    inbound_state,
                     track,
                     DeliveryState::LostAtJoin,
                     Some(recall.get_break_age(now)),
@@ -214,7 +223,8 @@ impl DeliveryReports {
         self.by_source.retain(|_, report| {
             while let Some(&(_, key)) = report.late_tracks.first()
                 && find_track(key).is_none_or(|track| {
-                    !supply.awaits_tail(key.0) || forwarder.iter_subscribers(&track.path).next().is_none()
+                    !inbound_state.awaits_tail(key.0)
+                        || forwarder.iter_subscribers(&track.path).next().is_none()
                 })
             {
                 context.budget.spend(Work::Visit, 1);
@@ -228,7 +238,7 @@ impl DeliveryReports {
             }
             if let Some(track) = find_track(report.track).filter(|_| now >= report.next_report_at) {
                 report.next_report_at = now + retention / 4;
-                send_report(context, supply, track, report.state, None);
+                send_report(context, inbound_state, track, report.state, None);
             }
             report.state == DeliveryState::Late || now < report.changed_at + retention
         });
@@ -249,7 +259,7 @@ impl Relay {
             }
             (QueryBody::Outage(outage), PeerKind::Relay) => {
                 if let Some(origin) = query.scope.get_origin() {
-                    self.origin_tracks.lost_interest.handle_report(
+                    self.origin_tracks.outage_tracker.handle_report(
                         &mut node.context,
                         session,
                         origin,
@@ -272,7 +282,7 @@ impl Relay {
                     query.return_path.push(session);
                     self.origin_tracks.long_outages.route_report(
                         &mut node.context,
-                        self.forwarder.get_supply(),
+                        self.forwarder.get_inbound_state(),
                         *query,
                     );
                 }
@@ -283,15 +293,16 @@ impl Relay {
                     &mut query.body
                 {
                     let link = &node.sessions[Slot::from(session)];
-                    let OriginTracks { lost_interest, long_outages, .. } = &self.origin_tracks;
-                    if lost_interest.follows_long_outage(&node.context, link)
+                    let OriginTracks { outage_tracker, long_outages, .. } = &self.origin_tracks;
+                    if outage_tracker.follows_long_outage(&node.context, link)
                         || (is_origin
-                            && break_age.is_some_and(|age| long_outages.explains_break(&node.context, age)))
+                            && break_age
+                                .is_some_and(|age| long_outages.matches_outage_start(&node.context, age)))
                     {
                         *state = DeliveryState::Lost;
                     }
                 }
-                if let Some(slot) = route_report(self.forwarder.get_supply(), &query)
+                if let Some(slot) = route_report(self.forwarder.get_inbound_state(), &query)
                     .or_else(|| self.find_publisher_of_expired_track(node, &query))
                     && query.return_path.len() < MAX_QUERY_HOPS
                 {
@@ -316,27 +327,31 @@ impl Relay {
 
 fn send_report(
     context: &mut Context,
-    supply: &Supply,
+    inbound_state: &InboundState,
     track: &Track,
     state: DeliveryState,
     break_age: Option<Duration>,
 ) {
     for origin in track.origins.iter() {
-        let (path, epoch, relay) = (track.path.clone(), track.epoch, supply.local_origin);
+        let (path, epoch, relay) = (track.path.clone(), track.epoch, inbound_state.local_origin);
         let query =
             Query::new(0, Scope::from(*origin), QueryBody::Delivery { path, epoch, relay, state, break_age });
-        if let Some(slot) = route_report(supply, &query) {
+        if let Some(slot) = route_report(inbound_state, &query) {
             context.try_send_message(slot, query.into());
         }
     }
 }
 
 /// Returns the next session on the path of a `DELIVERY` to the publisher of its track.
-fn route_report(supply: &Supply, query: &Query) -> Option<Slot> {
+fn route_report(inbound_state: &InboundState, query: &Query) -> Option<Slot> {
     match &query.body {
-        QueryBody::Delivery { path, epoch, state, .. } if query.scope == supply.local_origin.into() => supply
-            .find_publisher(supply.store.find(path, *epoch)?)
-            .filter(|_| *state != DeliveryState::LostAtJoin),
-        _ => supply.find_upstream_slot(query.scope),
+        QueryBody::Delivery { path, epoch, state, .. }
+            if query.scope == inbound_state.local_origin.into() =>
+        {
+            inbound_state
+                .find_publisher(inbound_state.store.find(path, *epoch)?)
+                .filter(|_| *state != DeliveryState::LostAtJoin)
+        }
+        _ => inbound_state.find_upstream_slot(query.scope),
     }
 }

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::denial_backups::DenialBackups;
+use super::denial_removals::{DenialRemovals, LiftTime};
+use super::deny_list_replicas::DenyListReplicas;
 use super::forwarder::Forwarder;
-use super::lifts::{LiftTime, Lifts};
 use crate::budget::Work;
 use crate::context::Context;
 use crate::node::Node;
@@ -23,8 +23,8 @@ pub(super) struct Denials {
     prefixes: Arc<PrefixSet>,
     /// For each session, the paths whose denial it has yet to be told about.
     unreviewed_paths: BTreeMap<Slot, PathRanges>,
-    pub lifts: Lifts,
-    pub backups: DenialBackups,
+    pub denial_removals: DenialRemovals,
+    pub backups: DenyListReplicas,
     /// The latest time at which an earlier process of this relay can have denied a prefix.
     started_at: LiftTime,
 }
@@ -34,8 +34,8 @@ impl Denials {
         Self {
             prefixes: prefixes.clone(),
             unreviewed_paths: BTreeMap::new(),
-            lifts: Lifts::default(),
-            backups: DenialBackups::new(prefixes),
+            denial_removals: DenialRemovals::default(),
+            backups: DenyListReplicas::new(prefixes),
             started_at: LiftTime::from_age(now, Duration::ZERO),
         }
     }
@@ -54,20 +54,20 @@ impl Denials {
         if removed.is_empty() && added.is_empty() {
             return;
         }
-        let store = &forwarder.get_supply().store;
+        let store = &forwarder.get_inbound_state().store;
         let [lifted, denied] = [&removed, &added].map(|prefixes| list_prefixes_with_tracks(store, prefixes));
         let lifted_at = LiftTime::from_age(node.now(), Duration::ZERO);
-        self.lifts.insert_times(removed, lifted_at);
+        self.denial_removals.insert_times(removed, lifted_at);
         for prefix in &lifted {
-            self.lifts.insert_prefix(&mut node.context, forwarder, prefix, lifted_at);
+            self.denial_removals.insert_prefix(&mut node.context, forwarder, prefix, lifted_at);
         }
-        self.backups.update_entries(node, &self.prefixes, &self.lifts);
+        self.backups.update_entries(node, &self.prefixes, &self.denial_removals);
         let changed = PrefixSet::from_iter(lifted.into_iter().chain(denied));
         if changed.is_empty() {
             return;
         }
         for slot in node.sessions.iter().map(|session| Slot::from(session.id)) {
-            let is_publisher = forwarder.get_supply().fan_in.is_publisher(slot);
+            let is_publisher = forwarder.get_inbound_state().fan_in.is_publisher(slot);
             let interest = forwarder.get_fan_out()[slot].get_state().get_interest();
             for prefix in changed.iter() {
                 if is_publisher || interest.iter().any(|(_, members)| members.covers(prefix)) {
@@ -90,15 +90,18 @@ impl Denials {
                 lift_age.map_or(self.started_at, |age| LiftTime::from_age(now, age).min(self.started_at));
             // The copies at several neighbours differ by their transit times.
             let max_known_age = lifted_at.get_age(now) + node.timers().unusable_timeout;
-            let is_known =
-                self.lifts.get_times().get(prefix).is_some_and(|time| time.get_age(now) <= max_known_age);
+            let is_known = self
+                .denial_removals
+                .get_times()
+                .get(prefix)
+                .is_some_and(|time| time.get_age(now) <= max_known_age);
             if !is_known && !self.prefixes.covers(prefix) {
-                self.lifts.insert_prefix(&mut node.context, forwarder, prefix, lifted_at);
+                self.denial_removals.insert_prefix(&mut node.context, forwarder, prefix, lifted_at);
                 has_changed = true;
             }
         }
         if has_changed {
-            self.backups.update_entries(node, &self.prefixes, &self.lifts);
+            self.backups.update_entries(node, &self.prefixes, &self.denial_removals);
         }
     }
 
@@ -115,11 +118,11 @@ impl Denials {
         let TrackMessage::Announce(announce) = &message else {
             return forwarder.handle_message(context, slot, message);
         };
-        let lift = self.lifts.find_time(&announce.path);
+        let lift = self.denial_removals.find_time(&announce.path);
         let lift = lift.map(|lifted_at| (lifted_at, announce.path.clone(), announce.epoch));
         forwarder.handle_message(context, slot, message)?;
         if let Some((lifted_at, path, epoch)) = lift {
-            self.lifts.handle_announce(context, forwarder, (&path, epoch), lifted_at);
+            self.denial_removals.handle_announce(context, forwarder, (&path, epoch), lifted_at);
         }
         Ok(())
     }
@@ -134,7 +137,7 @@ impl Denials {
         message: &TrackMessage,
     ) {
         if let TrackMessage::Announce(announce) = message
-            && forwarder.get_supply().fan_in.is_publisher(slot)
+            && forwarder.get_inbound_state().fan_in.is_publisher(slot)
             && self.prefixes.covers(&announce.path)
         {
             // One `DENY` must precede the `CONFIRM` of a flush in the same input.
@@ -156,22 +159,22 @@ impl Denials {
 
     /// Reviews one slice of tracks for a session whose batch has capacity. Returns whether more output is due.
     #[inline]
-    pub fn review_tracks(&mut self, context: &mut Context, forwarder: &mut Forwarder, slot: Slot) -> bool {
+    pub fn reconcile_tracks(&mut self, context: &mut Context, forwarder: &mut Forwarder, slot: Slot) -> bool {
         let Some(paths) = self.unreviewed_paths.get_mut(&slot) else { return false };
-        let supply = forwarder.get_supply();
-        let Some((_, ids)) = supply.store.get_index().take_slice(paths) else {
+        let inbound_state = forwarder.get_inbound_state();
+        let Some((_, ids)) = inbound_state.store.get_index().take_slice(paths) else {
             self.remove_session(slot);
             return false;
         };
         context.budget.spend(Work::Visit, ids.len());
-        if supply.fan_in.is_publisher(slot) {
-            let published_ids = ids.iter().filter(|id| supply.fan_in[slot].get_track(**id).is_some());
-            for track in published_ids.map(|id| &supply.store[*id]) {
+        if inbound_state.fan_in.is_publisher(slot) {
+            let published_ids = ids.iter().filter(|id| inbound_state.fan_in[slot].get_track(**id).is_some());
+            for track in published_ids.map(|id| &inbound_state.store[*id]) {
                 let (path, is_denied) = (track.path.clone(), self.prefixes.covers(&track.path));
                 context.send_message(slot, SessionMessage::Deny { path, epoch: track.epoch, is_denied });
             }
         }
-        ids.into_iter().for_each(|id| forwarder.get_responder_mut(slot).review_denial(id));
+        ids.into_iter().for_each(|id| forwarder.get_responder_mut(slot).reconcile_denial(id));
         true
     }
 
@@ -202,14 +205,14 @@ pub(super) fn forward_denial(
     sender: Slot,
     (path, epoch): (&Path, Epoch),
 ) {
-    let supply = forwarder.get_supply();
-    let id = supply.store.find(path, epoch);
-    if id.is_some_and(|id| supply.store[id].has_inbound_route) {
+    let inbound_state = forwarder.get_inbound_state();
+    let id = inbound_state.store.find(path, epoch);
+    if id.is_some_and(|id| inbound_state.store[id].has_inbound_route) {
         return;
     }
     let scopes = (router.find_origins(path).into_iter())
-        .flat_map(|origin| supply.upstreams.iter_classes().map(move |class| Scope::new(origin, class)))
-        .filter(|scope| supply.find_upstream_slot(*scope) == Some(sender));
+        .flat_map(|origin| inbound_state.upstreams.iter_classes().map(move |class| Scope::new(origin, class)))
+        .filter(|scope| inbound_state.find_upstream_slot(*scope) == Some(sender));
     let neighbours = scopes.flat_map(|scope| forwarder.get_fan_out().iter_covering_slots(scope, path));
     // A client must not learn the name of a track that this relay never announced.
     let clients = forwarder.iter_subscribers(path).filter(|_| id.is_some());

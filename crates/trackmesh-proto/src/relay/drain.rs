@@ -21,7 +21,7 @@ pub(super) enum Drain {
 impl Drain {
     /// Called periodically, from the end of the grace period.
     pub fn advance(&mut self, node: &Node, forwarder: &Forwarder) {
-        if has_only_copies(node, forwarder) {
+        if has_unreplicated_records(node, forwarder) {
             *self = Self::Serving;
         } else if let Self::Serving | Self::Rejoining = self {
             *self = Self::Flushing(node.sessions.iter().map(|session| (session.id, None)).collect());
@@ -40,16 +40,17 @@ impl Drain {
 
     /// Returns whether every peer has caught up, and no neighbour routes through this relay.
     pub fn is_complete(&self, node: &Node, forwarder: &Forwarder) -> bool {
-        let supply = forwarder.get_supply();
+        let inbound_state = forwarder.get_inbound_state();
         let has_transit = node.sessions.iter().any(|session| {
             let interest = forwarder.get_fan_out()[session.id.into()].get_state().get_interest();
-            interest.iter().any(|(scope, _)| !scope.matches(supply.local_origin))
+            interest.iter().any(|(scope, _)| !scope.matches(inbound_state.local_origin))
         });
         let is_flushed = matches!(self, Self::Flushing(offsets) if offsets.is_empty()) && !has_transit;
-        !has_only_copies(node, forwarder) && (node.sessions.is_empty() || is_flushed)
+        !has_unreplicated_records(node, forwarder) && (node.sessions.is_empty() || is_flushed)
     }
 }
 
-fn has_only_copies(node: &Node, forwarder: &Forwarder) -> bool {
-    forwarder.has_closing_publisher() || forwarder.get_supply().local_tracks.has_only_copies(&node.context)
+fn has_unreplicated_records(node: &Node, forwarder: &Forwarder) -> bool {
+    forwarder.has_closing_publisher()
+        || forwarder.get_inbound_state().local_tracks.has_unreplicated_records(&node.context)
 }

@@ -73,7 +73,7 @@ impl FanIn {
 
     pub fn remove_supplier(&mut self, store: &mut TrackStore, id: TrackId, slot: Slot) {
         self.suppliers[id].remove_first(|supplier| supplier.0 == slot);
-        store.recount_inbound_routes(id, self.iter_suppliers(id).map(|(_, inbound)| inbound));
+        store.recount_inbound_routes(id, self.iter_suppliers(id).map(|(_, inbound)| inbound.get_position()));
     }
 
     /// Calls `change` with each requester that has a route of a track, and the track's entry there.

@@ -70,13 +70,13 @@ impl LocalTracks {
         }
     }
 
-    /// Keeps [`Self::has_only_copies`] true until at least `deadline`, unless the tracks expire first.
+    /// Keeps [`Self::has_unreplicated_records`] true until at least `deadline`, unless the tracks expire first.
     pub fn serve_until(&mut self, deadline: Timestamp) {
         self.needed_until = self.needed_until.max(deadline);
     }
 
     /// Returns whether peers may still fetch records of which this relay has the only copy.
-    pub fn has_only_copies(&self, context: &Context) -> bool {
+    pub fn has_unreplicated_records(&self, context: &Context) -> bool {
         self.timed_count > 0 && context.now < self.needed_until
     }
 }

@@ -6,15 +6,16 @@ mod balancer;
 mod client_demand;
 mod delivery_reports;
 mod demand;
-mod denial_backups;
+mod denial_removals;
 mod denials;
+mod deny_list_replicas;
 mod drain;
 mod fan_in;
 mod fan_out;
 mod forwarder;
 mod grant_history;
+mod inbound_state;
 mod lifecycle;
-mod lifts;
 mod link_snapshot;
 mod listing_waits;
 mod local_tracks;
@@ -31,7 +32,6 @@ mod route_window;
 mod scans;
 mod shared_claims;
 mod snapshot;
-mod supply;
 mod track_snapshot;
 mod upstream;
 
@@ -118,7 +118,7 @@ impl RelayCore {
 
     /// Returns a value while `cache_bytes` keeps the cache from holding one retention.
     pub fn find_cache_shortfall(&self, now: Timestamp) -> Option<CacheShortfall> {
-        self.0.role.forwarder.get_supply().store.find_shortfall(&self.0.node.context, now)
+        self.0.role.forwarder.get_inbound_state().store.find_shortfall(&self.0.node.context, now)
     }
 
     /// Raises the transit cost, and tells clients that the process exits within `timeout`.

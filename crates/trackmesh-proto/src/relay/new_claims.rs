@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::supply::Supply;
+use super::inbound_state::InboundState;
 use crate::context::Context;
 use crate::responder::TrackProvider;
 use crate::routing::Upstream;
@@ -20,7 +20,7 @@ pub(super) struct NewClaims {
 
 pub(super) type NewClaimsByScope = BTreeMap<Scope, NewClaims>;
 
-impl Supply {
+impl InboundState {
     /// Forgets the origins that have listed their routes, or for which announcements wait no longer.
     pub fn expire_new_claims(&mut self, context: &mut Context) {
         let mut new_claims = std::mem::take(&mut self.new_claims);

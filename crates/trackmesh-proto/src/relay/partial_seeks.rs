@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use super::supply::{SelectedRoute, Supply};
+use super::inbound_state::{InboundState, SelectedRoute};
 use crate::context::Context;
 use crate::store::TrackId;
 use crate::wire::{JoinPoint, Query, QueryBody, RouteState};
@@ -36,17 +36,18 @@ struct PartialSeek {
 /// Lists the origins of track `id` in `scope`, each with its route unless this relay answers from its own cache.
 /// It is empty if there is only one, or if a publisher is known to be sending.
 pub(super) fn list_partial_origins(
-    supply: &Supply,
+    inbound_state: &InboundState,
     id: TrackId,
     scope: Scope,
 ) -> BTreeMap<OriginId, Option<SelectedRoute>> {
     let mut origins = BTreeMap::new();
     let scopes = [scope];
-    if supply.store[id].origins.len() > 1
-        && supply.iter_accepted_routes(id, &scopes).all(|route| route.state <= RouteState::Stalled)
+    if inbound_state.store[id].origins.len() > 1
+        && inbound_state.iter_accepted_routes(id, &scopes).all(|route| route.state <= RouteState::Stalled)
     {
-        origins.extend(supply.is_local(id).then_some((supply.local_origin, None)));
-        origins.extend(supply.iter_accepted_routes(id, &scopes).map(|route| (route.origin, Some(route))));
+        origins.extend(inbound_state.is_local(id).then_some((inbound_state.local_origin, None)));
+        origins
+            .extend(inbound_state.iter_accepted_routes(id, &scopes).map(|route| (route.origin, Some(route))));
     }
     if origins.len() > 1 { origins } else { BTreeMap::new() }
 }
@@ -70,24 +71,24 @@ impl PartialSeeks {
     /// every origin has answered.
     pub fn try_complete(
         &mut self,
-        supply: &Supply,
+        inbound_state: &InboundState,
         (session, scope): (SessionId, Scope),
         id: TrackId,
         answer: &mut Query,
     ) -> bool {
         let QueryBody::Position { start, is_retained, end_seq, .. } = &mut answer.body else { return true };
-        let (key, origins) = ((session, id, answer.query_id), list_partial_origins(supply, id, scope));
+        let (key, origins) = ((session, id, answer.query_id), list_partial_origins(inbound_state, id, scope));
         let Some(seek) = self.seeks.get_mut(&key) else {
             // An origin that has appeared since the question may have what this one lacks.
             let is_negative = !*is_retained || *end_seq == Seq::ZERO;
-            return !is_negative || origins.is_empty() || supply.store[id].known_end == Seq::ZERO;
+            return !is_negative || origins.is_empty() || inbound_state.store[id].known_end == Seq::ZERO;
         };
         // The latest retained group is nearest to the target. If no origin has one, the oldest group is the answer.
         let positions = seek.position.into_iter().chain([(*start, *is_retained)]);
         let retained = positions.clone().filter(|position| position.1).max_by_key(|position| position.0.seq);
         seek.position = retained.or(positions.min_by_key(|position| position.0.seq));
         seek.end_seq = seek.end_seq.max(*end_seq);
-        let origin = answer.scope.get_origin().unwrap_or(supply.local_origin);
+        let origin = answer.scope.get_origin().unwrap_or(inbound_state.local_origin);
         if origins.contains_key(&origin) && !seek.answered_origins.contains(&origin) {
             seek.answered_origins.push(origin);
         }

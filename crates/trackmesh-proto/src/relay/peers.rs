@@ -172,10 +172,11 @@ impl Relay {
         self.origin_tracks.expired_publishers.remove_session(slot);
         self.apply_policy(node, id);
         let grant = self.admission.get_grant(id).expect("the client has been authorized");
-        let supply = self.forwarder.get_supply();
+        let inbound_state = self.forwarder.get_inbound_state();
         let has_new_rights = old_rights != Some((grant.publish.clone(), grant.max_source_priority));
         let iter_tracks = || {
-            let tracks = supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]);
+            let tracks =
+                inbound_state.fan_in[slot].iter_tracks().map(|inbound| &inbound_state.store[inbound.id]);
             tracks.take_while(|_| has_new_rights).filter(|track| !track.is_ended)
         };
         let source_priority = iter_tracks().map(|track| track.metadata.source.priority).max();
@@ -189,7 +190,8 @@ impl Relay {
             ));
         }
         let message = SessionMessage::PublishGrant(grant.publish.clone());
-        if supply.fan_in.is_publisher(slot) && message.count_body_bytes() <= crate::limits::MAX_MESSAGE_BYTES
+        if inbound_state.fan_in.is_publisher(slot)
+            && message.count_body_bytes() <= crate::limits::MAX_MESSAGE_BYTES
         {
             node.context.send_message(slot, message);
         }

@@ -13,10 +13,10 @@ use crate::budget::Work;
 use crate::context::Context;
 use crate::limits::{FIRST_FETCH_QUERY_ID, MAX_QUERY_HOPS, MIN_CLIENT_QUERY_RATE};
 use crate::node::Node;
+use crate::relay::inbound_state::SelectedRoute;
 use crate::relay::local_tracks::LocalState;
 use crate::relay::partial_seeks::list_partial_origins;
 use crate::relay::role::Relay;
-use crate::relay::supply::SelectedRoute;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::{Track, TrackId};
@@ -132,30 +132,30 @@ impl Relay {
         session: SessionId,
         mut query: Box<Query>,
     ) -> Result<(), CloseReason> {
-        let (slot, supply) = (Slot::from(session), self.forwarder.get_supply());
+        let (slot, inbound_state) = (Slot::from(session), self.forwarder.get_inbound_state());
         let (context, kind) = (&mut node.context, node.sessions[slot].get_peer().kind);
-        if query.is_question() {
+        if query.is_seek_request() {
             if query.return_path.len() >= if kind == PeerKind::Relay { MAX_QUERY_HOPS } else { 1 } {
                 return Ok(());
             }
             query.return_path.push(session);
         }
         if kind != PeerKind::Relay {
-            self.denials.lifts.limit_seek(context.now, &mut query.body);
+            self.denials.denial_removals.limit_seek(context.now, &mut query.body);
         }
         let next_hop = match (&query.body, kind) {
             (QueryBody::Seek { path, epoch, target }, _) => {
                 context.statistics.increment(Counter::SeeksReceived);
                 let responder = &self.forwarder.get_fan_out()[slot];
                 let Some(id) =
-                    supply.store.find(path, *epoch).filter(|id| responder.find_cursor(*id).is_some())
+                    inbound_state.store.find(path, *epoch).filter(|id| responder.find_cursor(*id).is_some())
                 else {
                     return Ok(());
                 };
                 if kind != PeerKind::Relay {
                     // The upstream route has the class of the client's route, whatever `scope` the client names.
                     query.scope = self.find_record_scope(slot, id).unwrap_or(query.scope);
-                    let origins = list_partial_origins(supply, id, query.scope);
+                    let origins = list_partial_origins(inbound_state, id, query.scope);
                     if !origins.is_empty() && *target != SeekTarget::Age(Duration::ZERO) {
                         self.seek_each_origin(node, session, id, &query, origins.into_values());
                         return Ok(());
@@ -163,25 +163,28 @@ impl Relay {
                 }
                 // Only a publisher's cache has the times of publication, so a relay answers only for one that has
                 // gone, or as an origin that has kept more.
-                let route = supply
+                let route = inbound_state
                     .iter_accepted_routes(id, &[query.scope])
                     .max_by_key(|route| route.state)
                     .filter(|route| {
                         node.sessions[route.slot].has_relay_peer()
-                            || !is_in_extended_cache(context, &supply.store[id], *target)
+                            || !is_in_extended_cache(context, &inbound_state.store[id], *target)
                     });
                 let is_dropped = match route {
                     Some(route) => !context.has_query_capacity(route.slot, &query),
                     // A probe asks whether the publisher is alive.
                     None if *target == SeekTarget::Age(Duration::ZERO) => true,
                     // A previous origin offers its part only after the grace period, unless the publisher returns.
-                    None if supply.local_tracks.get_state(id) == LocalState::Interrupted
-                        && precedes_received_records(context, &supply.store[id], *target) =>
+                    None if inbound_state.local_tracks.get_state(id) == LocalState::Interrupted
+                        && precedes_received_records(context, &inbound_state.store[id], *target) =>
                     {
                         true
                     }
                     // Between two upstreams, the cache does not show what is retained.
-                    None => !supply.is_local(id) && supply.local_tracks.get_state(id) == LocalState::Absent,
+                    None => {
+                        !inbound_state.is_local(id)
+                            && inbound_state.local_tracks.get_state(id) == LocalState::Absent
+                    }
                 };
                 // The subscriber repeats a dropped `SEEK`, so it does not count toward the allowance.
                 if is_dropped
@@ -194,7 +197,7 @@ impl Relay {
                     None => {
                         let target = *target;
                         self.send_history(node, &query, id, target);
-                        let track = &self.forwarder.get_supply().store[id];
+                        let track = &self.forwarder.get_inbound_state().store[id];
                         query.body = answer_cached_seek(&mut node.context, track, target)
                     }
                 }
@@ -216,7 +219,7 @@ impl Relay {
                     query.body =
                         self.origin_tracks.tombstones.get_log().list_page(context, prefix, *max_age, *cursor);
                 }
-                supply.find_upstream_slot(query.scope)
+                inbound_state.find_upstream_slot(query.scope)
             }
             // Relays before 0.5.0 send it.
             (QueryBody::Absence { .. }, PeerKind::Relay) => return Ok(()),
@@ -230,11 +233,11 @@ impl Relay {
             {
                 // Previous upstreams can form a cycle (R8).
                 if let Some(origin) = query.scope.get_origin()
-                    && supply.find_upstream_slot(query.scope) == Some(slot)
+                    && inbound_state.find_upstream_slot(query.scope) == Some(slot)
                 {
                     match delay.is_zero() {
                         true => self.recalls.handle_new_tombstones(context, origin),
-                        false => self.recalls.handle_delayed_listing(context, supply, origin, *delay),
+                        false => self.recalls.handle_delayed_listing(context, inbound_state, origin, *delay),
                     }
                 }
                 return Ok(());
@@ -252,7 +255,7 @@ impl Relay {
             }
             // It has waited for so long that the overload may have ended.
             (QueryBody::Overload { .. }, PeerKind::Relay)
-                if Chunk::decode_delay(supply.fan_in[slot].get_link_delay())
+                if Chunk::decode_delay(inbound_state.fan_in[slot].get_link_delay())
                     >= context.timers.close_timeout =>
             {
                 None
@@ -263,11 +266,11 @@ impl Relay {
             (
                 QueryBody::Position { path, epoch, .. } | QueryBody::History { path, epoch, .. },
                 PeerKind::Publisher,
-            ) if !supply.fan_in[slot].may_publish_epoch(path, *epoch)
-                && supply
+            ) if !inbound_state.fan_in[slot].may_publish_epoch(path, *epoch)
+                && inbound_state
                     .store
                     .find(path, *epoch)
-                    .and_then(|id| supply.fan_in[slot].get_track(id))
+                    .and_then(|id| inbound_state.fan_in[slot].get_track(id))
                     .is_none() =>
             {
                 return Ok(());
@@ -282,7 +285,7 @@ impl Relay {
         match next_hop {
             Some(slot) if query.is_repeated() => node.context.try_send_query(slot, query),
             Some(slot) => node.context.try_send_message(slot, SessionMessage::Query(query)),
-            None if query.is_question() => {}
+            None if query.is_seek_request() => {}
             None => self.return_answer(node, query),
         }
         Ok(())
@@ -290,10 +293,10 @@ impl Relay {
 
     /// Precedes this relay's answer to the `SEEK` in `query`. Only an origin has the times at which records were live.
     fn send_history(&mut self, node: &mut Node, query: &Query, id: TrackId, target: SeekTarget) {
-        let supply = self.forwarder.get_supply();
-        let (SeekTarget::Age(age), true) = (target, supply.is_local(id)) else { return };
-        let track @ Track { path, epoch, .. } = &supply.store[id];
-        let stalls = supply.stall_detector.past_stalls.list_stalls(node.now(), track, age);
+        let inbound_state = self.forwarder.get_inbound_state();
+        let (SeekTarget::Age(age), true) = (target, inbound_state.is_local(id)) else { return };
+        let track @ Track { path, epoch, .. } = &inbound_state.store[id];
+        let stalls = inbound_state.stall_detector.past_stalls.list_stalls(node.now(), track, age);
         if !stalls.is_empty() {
             let body = QueryBody::History { path: path.clone(), epoch: *epoch, expired_start: None, stalls };
             self.return_answer(node, Query { body, ..query.clone() }.into());
@@ -323,7 +326,7 @@ impl Relay {
             return;
         }
         for route in routes {
-            let track = &self.forwarder.get_supply().store[id];
+            let track = &self.forwarder.get_inbound_state().store[id];
             let route = route.filter(|route| {
                 node.sessions[route.slot].has_relay_peer()
                     || !is_in_extended_cache(&node.context, track, target)
@@ -353,7 +356,7 @@ impl Relay {
 
     /// Takes over a page of the tombstones of the publisher in `slot`, whose earlier origin may be unreachable.
     fn import_tombstones(&mut self, node: &mut Node, slot: Slot, entries: &[Tombstone], next_cursor: u64) {
-        let (context, supply) = (&mut node.context, self.forwarder.get_supply());
+        let (context, inbound_state) = (&mut node.context, self.forwarder.get_inbound_state());
         context.budget.spend(Work::Change, entries.len());
         for entry @ Tombstone { path, epoch, .. } in entries {
             if entry.is_eviction_marker() {
@@ -367,9 +370,9 @@ impl Relay {
                     }
                 }
             } else if !path.is_root()
-                && supply.fan_in[slot].may_publish_epoch(path, *epoch)
+                && inbound_state.fan_in[slot].may_publish_epoch(path, *epoch)
                 && !self.config.denied_prefixes.covers(path)
-                && supply.store.find(path, *epoch).is_none_or(|id| !supply.is_local(id))
+                && inbound_state.store.find(path, *epoch).is_none_or(|id| !inbound_state.is_local(id))
                 && self.origin_tracks.tombstones.import(
                     context,
                     &mut self.router,
@@ -394,9 +397,10 @@ impl Relay {
                 QueryBody::Position { path, epoch, end_seq, .. } if answer.query_id == 0 => {
                     self.forwarder.observe_backup(&mut node.context, path, *epoch, *end_seq)
                 }
-                QueryBody::Position { .. } | QueryBody::History { .. } => {
-                    self.denials.lifts.handle_answer(&mut node.context, &mut self.forwarder, &answer)
-                }
+                QueryBody::Position { .. } | QueryBody::History { .. } => self
+                    .denials
+                    .denial_removals
+                    .handle_answer(&mut node.context, &mut self.forwarder, &answer),
                 _ => self.recalls.handle_answer(node, &self.forwarder, *answer),
             };
         };
@@ -407,16 +411,16 @@ impl Relay {
         // A publisher can write any return path.
         let is_expected = match &answer.body {
             QueryBody::Position { path, epoch, .. } | QueryBody::History { path, epoch, .. } => {
-                let supply = self.forwarder.get_supply();
+                let inbound_state = self.forwarder.get_inbound_state();
                 let responder = &self.forwarder.get_fan_out()[slot];
                 let Some(id) =
-                    supply.store.find(path, *epoch).filter(|id| responder.find_cursor(*id).is_some())
+                    inbound_state.store.find(path, *epoch).filter(|id| responder.find_cursor(*id).is_some())
                 else {
                     return;
                 };
                 let scope = self.find_record_scope(slot, id).unwrap_or(Scope::ANY);
                 node.sessions[slot].has_relay_peer()
-                    || self.partial_seeks.try_complete(supply, (session, scope), id, &mut answer)
+                    || self.partial_seeks.try_complete(inbound_state, (session, scope), id, &mut answer)
             }
             // The window for a client's answers (D11) would add a round trip to the transfer time.
             QueryBody::Padding { .. }

@@ -144,7 +144,12 @@ impl Relay {
             if origin != self.origin {
                 self.forwarder.follow_router(&mut node.context, &self.router, origin, has_new_claims);
             }
-            self.recalls.follow_router(&mut node.context, &self.router, self.forwarder.get_supply(), origin);
+            self.recalls.follow_router(
+                &mut node.context,
+                &self.router,
+                self.forwarder.get_inbound_state(),
+                origin,
+            );
         }
         self.forwarder.check_assignments(&mut node.context, &self.router);
         let partition = self.router.get_partition();
@@ -186,20 +191,23 @@ impl Relay {
                 node.pending_closes.extend(node.sessions.get(slot).map(|session| (session.id, reason)));
             }
             ForwarderEvent::TrackChanged(id) => {
-                self.denials.lifts.handle_track_changed(context, &mut self.forwarder, id);
-                let publisher =
-                    self.forwarder.get_supply().find_publisher(id).and_then(|slot| node.sessions.get(slot));
+                self.denials.denial_removals.handle_track_changed(context, &mut self.forwarder, id);
+                let publisher = self
+                    .forwarder
+                    .get_inbound_state()
+                    .find_publisher(id)
+                    .and_then(|slot| node.sessions.get(slot));
                 publisher.inspect(|session| self.origin_tracks.set_publisher(id, session.id));
                 if self.origin_tracks.update_track(context, &mut self.forwarder, &mut self.router, id) {
                     self.apply_routing_events(node);
                 }
-                self.origin_tracks.switches.update_track(node, self.forwarder.get_supply(), id);
+                self.origin_tracks.switches.update_track(node, self.forwarder.get_inbound_state(), id);
             }
             ForwarderEvent::WatchSynced(prefix) => self.origin_tracks.handle_watch_synced(context, &prefix),
             ForwarderEvent::TrackFreed(id) => {
                 self.origin_tracks.holds.remove_track(context, id);
                 self.origin_tracks.switches.remove_track(id);
-                self.denials.lifts.remove_track(context, &mut self.forwarder, id);
+                self.denials.denial_removals.remove_track(context, &mut self.forwarder, id);
             }
             ForwarderEvent::StreamPaused(id, scope) => self.report_paused_stream(context, id, scope),
             ForwarderEvent::GapForwarded { slot, track, is_fetch } => {
@@ -212,9 +220,12 @@ impl Relay {
             ForwarderEvent::ClaimsExpanded(origin, prefix) => {
                 self.recalls.recall_claims(context, origin, prefix)
             }
-            ForwarderEvent::ListingDelayed(origin, duration) => {
-                self.recalls.handle_delayed_listing(context, self.forwarder.get_supply(), origin, duration)
-            }
+            ForwarderEvent::ListingDelayed(origin, duration) => self.recalls.handle_delayed_listing(
+                context,
+                self.forwarder.get_inbound_state(),
+                origin,
+                duration,
+            ),
         }
     }
 
@@ -427,12 +438,12 @@ impl Role for Relay {
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.report_health(node);
-        self.origin_tracks.long_outages.send_reports(node, self.forwarder.get_supply());
+        self.origin_tracks.long_outages.send_reports(node, self.forwarder.get_inbound_state());
         self.delivery_reports.observe_isolation(&node.context, self.isolated_at);
         self.delivery_reports.send_reports(&mut node.context, &self.forwarder);
         self.delivery_reports.send_expiry_reports(
             &mut node.context,
-            self.forwarder.get_supply(),
+            self.forwarder.get_inbound_state(),
             &self.router,
         );
         if let Some(isolated_at) = self.isolated_at.filter(|_| !self.is_standalone())
@@ -440,9 +451,9 @@ impl Role for Relay {
         {
             // A leaf could request the older tracks before that, so its lost interest stands for them.
             let min_start = Some(isolated_at).filter(|_| self.origin_tracks.leaves.has_lost_only_leaves());
-            let OriginTracks { leaves, lost_interest, .. } = &mut self.origin_tracks;
+            let OriginTracks { leaves, outage_tracker, .. } = &mut self.origin_tracks;
             let relay_id = leaves.find_only_lost_leaf().unwrap_or_default();
-            lost_interest.insert_isolation(&mut node.context, self.origin, relay_id, min_start);
+            outage_tracker.insert_isolation(&mut node.context, self.origin, relay_id, min_start);
         }
     }
 
@@ -555,7 +566,9 @@ impl Role for Relay {
             Timer::Refusal(slot) => self.forwarder.refuse_blocked_prefixes(context, slot),
             Timer::Stall(slot, source_id) => self.forwarder.check_source(context, slot, source_id),
             Timer::Hold(id) => self.origin_tracks.holds.handle_timeout(context, &mut self.forwarder, id),
-            Timer::Lift(id) => self.denials.lifts.send_question(context, &mut self.forwarder, id),
+            Timer::Lift(id) => {
+                self.denials.denial_removals.send_seek_request(context, &mut self.forwarder, id)
+            }
             Timer::Confirm(slot) => {
                 // Neighbours that dial a starting relay may not have arrived yet.
                 let is_standalone = (self.is_standalone() && !matches!(self.phase, Phase::Starting))
@@ -565,7 +578,7 @@ impl Role for Relay {
                     leaves.find_only_lost_leaf().filter(|_| self.isolated_at.is_some() && !is_standalone);
                 confirmations.advance(node, &mut self.forwarder, slot, is_standalone, silent_leaf);
             }
-            Timer::LostInterest => self.origin_tracks.lost_interest.advance(node, &self.forwarder),
+            Timer::OutageTracker => self.origin_tracks.outage_tracker.advance(node, &self.forwarder),
             // No subscriber could recall them, and their claims are the only sign of them (D12).
             Timer::Tombstones if self.isolated_at.is_some() && !self.is_standalone() => {}
             Timer::Tombstones => {
@@ -615,16 +628,16 @@ impl Role for Relay {
         }
         let has_requests = self.write_requests(node, session, batch);
         let has_denials = batch.has_capacity()
-            && self.denials.review_tracks(&mut node.context, &mut self.forwarder, session.into());
+            && self.denials.reconcile_tracks(&mut node.context, &mut self.forwarder, session.into());
         self.write_tracks(node, session.into(), batch) || has_requests || has_denials
     }
 
     fn get_store(&self) -> &TrackStore {
-        &self.forwarder.get_supply().store
+        &self.forwarder.get_inbound_state().store
     }
 
     fn get_requester(&self, slot: Slot) -> Option<&Requester> {
-        Some(&self.forwarder.get_supply().fan_in[slot])
+        Some(&self.forwarder.get_inbound_state().fan_in[slot])
     }
 
     fn get_responder(&self, slot: Slot) -> Option<&Responder> {

@@ -53,15 +53,22 @@ impl RelayCore {
         scan: &mut TrackScan,
         mut visit: impl FnMut(TrackView<'_>) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
-        let (supply, mut budget) = (self.0.role.forwarder.get_supply(), create_snapshot_budget());
-        for key @ &(_, id) in supply.store.get_index().iter_keys(Scope::ANY, scan.0.clone()) {
+        let (inbound_state, mut budget) =
+            (self.0.role.forwarder.get_inbound_state(), create_snapshot_budget());
+        for key @ &(_, id) in inbound_state.store.get_index().iter_keys(Scope::ANY, scan.0.clone()) {
             if !budget.has_capacity() {
                 scan.0.start = key.clone();
                 return ControlFlow::Continue(());
             }
             budget.spend(Work::Visit, 1);
-            if supply.is_available(id) {
-                visit(TrackView { core: self, now, id, track: &supply.store[id], budget: &mut budget })?;
+            if inbound_state.is_available(id) {
+                visit(TrackView {
+                    core: self,
+                    now,
+                    id,
+                    track: &inbound_state.store[id],
+                    budget: &mut budget,
+                })?;
             }
         }
         ControlFlow::Break(())
@@ -80,7 +87,7 @@ impl RelayCore {
     /// Returns the time since the last record at or below `path`, and whether that ended its track, if this relay
     /// still caches it or has its tombstone (D12).
     pub fn find_last_record(&self, now: Timestamp, path: &Path) -> Option<(Duration, bool)> {
-        let store = &self.0.role.forwarder.get_supply().store;
+        let store = &self.0.role.forwarder.get_inbound_state().store;
         let keys = store.get_index().iter_keys(Scope::ANY, to_key_range(path.to_range())).take(SLICE_LENGTH);
         let cached = keys.filter_map(|(_, id)| Some((store[*id].log.get_last_write()?, store[*id].is_ended)));
         let tombstones = self.0.role.origin_tracks.tombstones.get_log();
@@ -152,7 +159,14 @@ impl<'a> TrackView<'a> {
             epoch: track.epoch.to_string(),
             age_ms,
             is_ended: track.is_ended,
-            state: self.core.0.role.forwarder.get_supply().get_availability(self.id, Scope::ANY).to_string(),
+            state: self
+                .core
+                .0
+                .role
+                .forwarder
+                .get_inbound_state()
+                .get_availability(self.id, Scope::ANY)
+                .to_string(),
             source_priority: track.metadata.source.priority,
             priority: track.metadata.priority,
             queue_delay_ms: Chunk::decode_delay(track.queue_delay.max(track.publisher_delay)).as_millis()
@@ -169,7 +183,7 @@ impl<'a> TrackView<'a> {
 
     fn iter_routes(&self) -> impl Iterator<Item = SessionRoutes<'a>> + use<'a> {
         let (forwarder, sessions) = (&self.core.0.role.forwarder, &self.core.0.node.sessions);
-        let suppliers = forwarder.get_supply().fan_in.iter_suppliers(self.id);
+        let suppliers = forwarder.get_inbound_state().fan_in.iter_suppliers(self.id);
         let readers = forwarder.get_fan_out().iter_readers(self.id);
         let inbound = suppliers.map(|(slot, inbound)| (slot, None, &inbound.routes, inbound.next_seq));
         let outbound = readers.map(|(slot, cursor)| (slot, Some(cursor), &cursor.routes, cursor.next_seq));

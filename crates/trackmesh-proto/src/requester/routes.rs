@@ -5,7 +5,7 @@ use crate::Timestamp;
 use crate::budget::SLICE_LENGTH;
 use crate::context::Context;
 use crate::interest::{RouteKey, Routes};
-use crate::store::{EntryId, TrackEntry, TrackId, TrackStore};
+use crate::store::{EntryId, InboundPosition, TrackEntry, TrackId, TrackStore};
 use crate::wire::RouteState;
 use crate::wire::{Announce, UnparkRun};
 use crate::{Alias, CloseCode, CloseReason, Epoch, Path, Scope, Seq};
@@ -22,6 +22,13 @@ pub(crate) struct InboundTrack {
     pub routes: Routes,
     /// See [`Requester::update_rate_bucket`].
     pub(super) rate_bucket: u8,
+}
+
+impl InboundTrack {
+    pub fn get_position(&self) -> InboundPosition {
+        let is_held = self.routes.iter_active().any(|(_, state)| state == RouteState::Held);
+        InboundPosition { next_seq: self.next_seq, is_held }
+    }
 }
 
 impl TrackEntry for InboundTrack {

@@ -57,7 +57,7 @@ impl Responder {
     }
 
     /// Schedules the announcement or withdrawal that a change of the denied prefixes requires.
-    pub fn review_denial(&mut self, id: TrackId) {
+    pub fn reconcile_denial(&mut self, id: TrackId) {
         self.listings.insert_changed_track(id);
     }
 

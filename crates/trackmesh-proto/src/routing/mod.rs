@@ -6,10 +6,10 @@
 
 mod advertisement;
 mod claims;
-mod cover;
 mod hops;
 mod id_conflict;
 mod input;
+mod local_claims;
 mod lost_claims;
 mod message;
 mod metrics;
@@ -24,16 +24,16 @@ mod selection;
 mod tests;
 mod upstream;
 
-pub(crate) use self::cover::compute_exact_claim;
+pub(crate) use self::local_claims::compute_exact_claim;
 pub(crate) use self::upstream::FORGET_DELAY;
 
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
 
 use self::claims::ClaimIndex;
-use self::cover::Cover;
 use self::hops::{HopTable, HopTag};
 use self::id_conflict::IdConflictDetector;
+use self::local_claims::LocalClaims;
 use self::lost_claims::LostClaims;
 use self::metrics::Counters;
 use self::neighbour::Neighbour;
@@ -86,7 +86,7 @@ pub struct Router {
     /// The remote origins that have a next hop.
     reachable_origins: BTreeSet<OriginId>,
     hop_table: HopTable,
-    cover: Cover,
+    local_claims: LocalClaims,
     claim_index: ClaimIndex,
     claim_pacer: ClaimPacer,
     lost_claims: LostClaims,
@@ -115,7 +115,7 @@ impl Router {
             origins: OriginTable::new(origin, config.id.clone()),
             reachable_origins: BTreeSet::new(),
             hop_table: HopTable::default(),
-            cover: Cover::new(),
+            local_claims: LocalClaims::new(),
             claim_index: ClaimIndex::default(),
             claim_pacer: ClaimPacer::default(),
             lost_claims: LostClaims::new(),
@@ -217,13 +217,13 @@ impl Router {
 
     /// Adds one occurrence of `path` to the tracks that the local claims cover (R5). Returns whether they change.
     pub fn add_local_track(&mut self, now: Timestamp, path: &Path) -> bool {
-        let change = self.cover.add_track(path, &self.origins[OriginIndex::LOCAL].claims);
+        let change = self.local_claims.add_track(path, &self.origins[OriginIndex::LOCAL].claims);
         change.map(|change| self.change_local_claims(now, change)).is_some()
     }
 
     /// Removes one occurrence of `path`. Its claim expires later.
     pub fn remove_local_track(&mut self, now: Timestamp, path: &Path) {
-        self.cover.remove_track(now, path);
+        self.local_claims.remove_track(now, path);
     }
 
     /// Processes every timer whose deadline is at or before `now`.
@@ -231,7 +231,7 @@ impl Router {
         while let Some((origin, timer)) = self.origins.pop_expired_timer(now) {
             self.handle_origin_timer(now, origin, timer);
         }
-        if let Some(change) = self.cover.handle_timeout(now) {
+        if let Some(change) = self.local_claims.handle_timeout(now) {
             self.change_local_claims(now, change);
         }
         self.neighbours.handle_timeout(now);
@@ -245,7 +245,7 @@ impl Router {
         self.origins
             .get_next_deadline()
             .min(self.neighbours.get_batch_deadline())
-            .min(self.cover.deadline)
+            .min(self.local_claims.deadline)
             .min(self.id_conflict_detector.deadline)
     }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::claims::{MAX_CLAIM_BYTES, MAX_CLAIMS, MAX_TOTAL_CLAIMS, count_claim_bytes};
-use super::cover::ClaimChange;
+use super::local_claims::ClaimChange;
 use super::message::ClaimSuffix;
 use super::metrics::Counter;
 use super::neighbour::{Flag, Neighbour};

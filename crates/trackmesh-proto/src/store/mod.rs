@@ -35,12 +35,20 @@ pub(crate) use self::gaps::Gaps;
 pub(crate) use self::index::{TrackIndex, TrackKey, to_key_range};
 pub use self::shortfall::CacheShortfall;
 pub(crate) use self::side_tables::{EntryId, TrackColumn, TrackEntry, TrackMap};
-pub(crate) use self::track::{Eviction, Rank, Track, TrackId};
+pub(crate) use self::track::{Eviction, Rank, Track};
 use crate::collections::compute_growth;
 use crate::context::Context;
-use crate::requester::InboundTrack;
+pub(crate) use crate::ids::TrackId;
 use crate::wire::{Announce, Chunk, GroupRun, JoinPoint, Record, RecordKind};
 use crate::{Alias, OriginId, Scope, Seq, Timestamp};
+
+/// How far one session's inbound stream of a track has advanced.
+pub(crate) struct InboundPosition {
+    /// The `seq` of the next live record.
+    pub next_seq: Seq,
+    /// Whether one of the session's active routes is held.
+    pub is_held: bool,
+}
 
 /// Chunks of one track that arrive at most this far apart form a burst.
 const BURST_INTERVAL: std::time::Duration = std::time::Duration::from_millis(1);
@@ -305,19 +313,14 @@ impl TrackStore {
     }
 
     /// Undoes [`Self::observe_inbound_route`] for all sessions but those of the `remaining` tracks.
-    pub fn recount_inbound_routes<'a>(
-        &mut self,
-        id: TrackId,
-        remaining: impl Iterator<Item = &'a InboundTrack>,
-    ) {
+    pub fn recount_inbound_routes(&mut self, id: TrackId, remaining: impl Iterator<Item = InboundPosition>) {
         let track = &mut self.tracks[id.index()];
         let known_end = track.known_end;
         track.has_inbound_route = false;
         track.known_end = if track.is_ended { known_end } else { track.head_seq };
-        for inbound in remaining {
+        for InboundPosition { next_seq, is_held } in remaining {
             // A held route has no live stream, so its `next_seq` omits the records that the hold has overtaken.
-            let is_held = inbound.routes.iter_active().any(|(_, state)| state == RouteState::Held);
-            self.observe_inbound_route(id, inbound.next_seq.max(if is_held { known_end } else { Seq::ZERO }));
+            self.observe_inbound_route(id, next_seq.max(if is_held { known_end } else { Seq::ZERO }));
         }
     }
 

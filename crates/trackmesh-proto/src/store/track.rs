@@ -22,19 +22,6 @@ use crate::context::Context;
 use crate::wire::{Chunk, JoinPoint, Record, RecordKind};
 use crate::{Alias, Epoch, OriginId, Path, Seq, Timestamp};
 
-/// The index of a track in its store. It is reused after the track is freed.
-#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub(crate) struct TrackId(pub(super) u32);
-
-impl TrackId {
-    pub const MAX: Self = Self(u32::MAX);
-
-    #[inline]
-    pub(super) fn index(self) -> usize {
-        self.0 as usize
-    }
-}
-
 /// Of two live epochs of a path, the greater is delivered (S1).
 pub(crate) type Rank = (Source, u64);
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::event::{Event, Frame};
-use super::feed::Feed;
+use super::inbound_tracks::InboundTracks;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::limits::FIRST_FETCH_QUERY_ID;
@@ -73,7 +73,7 @@ impl GroupFetches {
     pub fn start_fetch(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         (path, epoch): (Path, Epoch),
         (groups, max_age): (Range<u64>, Option<Duration>),
         is_covered: bool,
@@ -98,7 +98,11 @@ impl GroupFetches {
         };
         self.fetches.insert(fetch_id, fetch);
         self.update_fetches(fetch_id..fetch_id + 1, events, |_, fetch| {
-            if is_covered { fetch.send_seeks(context, feed, fetch_id) } else { Err(FetchError::UnknownTrack) }
+            if is_covered {
+                fetch.send_seeks(context, inbound_tracks, fetch_id)
+            } else {
+                Err(FetchError::UnknownTrack)
+            }
         });
         fetch_id
     }
@@ -121,7 +125,7 @@ impl GroupFetches {
     pub fn handle_track_readable(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         id: TrackId,
         events: &mut VecDeque<Event>,
     ) {
@@ -129,7 +133,8 @@ impl GroupFetches {
             let mut last_record_at = self.last_record_at;
             self.update_fetches(0..u64::MAX, events, |_, fetch| {
                 let old_byte_count = fetch.byte_count;
-                let is_complete = fetch.epoch == feed[id].epoch && fetch.read_records(context, feed)?;
+                let is_complete =
+                    fetch.epoch == inbound_tracks[id].epoch && fetch.read_records(context, inbound_tracks)?;
                 if fetch.byte_count > old_byte_count {
                     last_record_at = context.now;
                 }
@@ -142,7 +147,7 @@ impl GroupFetches {
     pub fn handle_answer(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         answer: &Query,
         events: &mut VecDeque<Event>,
     ) {
@@ -151,7 +156,10 @@ impl GroupFetches {
         else {
             return;
         };
-        let is_behind = feed.get_store().find(path, *epoch).is_some_and(|id| *end_seq < feed[id].known_end);
+        let is_behind = inbound_tracks
+            .get_store()
+            .find(path, *epoch)
+            .is_some_and(|id| *end_seq < inbound_tracks[id].known_end);
         let (fetch_id, index) = (number / QUERY_COUNT, (number % QUERY_COUNT) as usize);
         let mut first_answered_id = self.first_answered_id;
         self.update_fetches(fetch_id..fetch_id + 1, events, |_, fetch| {
@@ -164,37 +172,44 @@ impl GroupFetches {
                 {
                     return Err(FetchError::Expired { oldest_group: start.group });
                 }
-                return fetch.read_records(context, feed);
+                return fetch.read_records(context, inbound_tracks);
             }
             let seq = &mut fetch.seqs[index];
             if seq.is_none() && (path, *epoch) == (&fetch.path, fetch.epoch) {
                 if *is_retained {
                     *seq = Some(start.seq);
-                    feed.observe_position(path, *epoch, start.seq);
-                } else if start.group < fetch.groups[index] && fetch.is_held(feed) {
+                    inbound_tracks.observe_position(path, *epoch, start.seq);
+                } else if start.group < fetch.groups[index] && fetch.is_held(inbound_tracks) {
                     return Err(FetchError::Incomplete);
                 } else if start.group > fetch.groups[index] || !is_behind {
                     // An origin that the publisher has left lacks the later groups, which have not expired.
                     return Err(FetchError::Expired { oldest_group: start.group });
                 }
             }
-            fetch.read_records(context, feed)
+            fetch.read_records(context, inbound_tracks)
         });
         self.first_answered_id = first_answered_id;
     }
 
     /// Handles [`Timer::GroupFetches`].
-    pub fn handle_timeout(&mut self, context: &mut Context, feed: &mut Feed, events: &mut VecDeque<Event>) {
+    pub fn handle_timeout(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        events: &mut VecDeque<Event>,
+    ) {
         let (last_record_at, first_answered_id) = (self.last_record_at, self.first_answered_id.take());
         self.update_fetches(0..u64::MAX, events, |fetch_id, fetch| {
             // The relay drops its `SEEK`s while those of earlier fetches use the allowance.
-            if first_answered_id.is_some_and(|id| id < fetch_id) && fetch.find_track(feed)?.is_some() {
+            if first_answered_id.is_some_and(|id| id < fetch_id)
+                && fetch.find_track(inbound_tracks)?.is_some()
+            {
                 fetch.last_progress_at = context.now;
             }
             // Its records may be queued behind those of other fetches.
             if fetch.seqs.iter().all(Option::is_some)
                 && fetch.max_age.is_none()
-                && fetch.find_track(feed)?.is_some()
+                && fetch.find_track(inbound_tracks)?.is_some()
             {
                 fetch.last_progress_at = fetch.last_progress_at.max(last_record_at);
             }
@@ -202,7 +217,8 @@ impl GroupFetches {
             if context.now >= fetch.last_progress_at + context.timers.retention / 2 {
                 return Err(FetchError::Unavailable);
             }
-            Ok(fetch.send_seeks(context, feed, fetch_id)? || fetch.read_records(context, feed)?)
+            Ok(fetch.send_seeks(context, inbound_tracks, fetch_id)?
+                || fetch.read_records(context, inbound_tracks)?)
         });
     }
 
@@ -229,28 +245,33 @@ impl GroupFetches {
 /// Each step returns whether the fetch is complete.
 impl GroupFetch {
     /// Returns `None` while the track has no route, but may get one.
-    fn find_track(&self, feed: &Feed) -> Result<Option<TrackId>, FetchError> {
-        match feed.get_store().find(&self.path, self.epoch) {
-            None if feed.is_synced(&self.path) => Err(FetchError::UnknownTrack),
-            Some(id) if feed[id].is_denied => Err(FetchError::UnknownTrack),
-            id => Ok(id.filter(|id| feed.find_supplier(*id).is_some())),
+    fn find_track(&self, inbound_tracks: &InboundTracks) -> Result<Option<TrackId>, FetchError> {
+        match inbound_tracks.get_store().find(&self.path, self.epoch) {
+            None if inbound_tracks.is_synced(&self.path) => Err(FetchError::UnknownTrack),
+            Some(id) if inbound_tracks[id].is_denied => Err(FetchError::UnknownTrack),
+            id => Ok(id.filter(|id| inbound_tracks.find_supplier(*id).is_some())),
         }
     }
 
-    fn is_held(&self, feed: &Feed) -> bool {
-        let id = feed.get_store().find(&self.path, self.epoch);
-        id.is_some_and(|id| feed.get_availability(id) == Availability::Held)
+    fn is_held(&self, inbound_tracks: &InboundTracks) -> bool {
+        let id = inbound_tracks.get_store().find(&self.path, self.epoch);
+        id.is_some_and(|id| inbound_tracks.get_availability(id) == Availability::Held)
     }
 
-    fn send_seeks(&mut self, context: &mut Context, feed: &Feed, fetch_id: u64) -> Result<bool, FetchError> {
+    fn send_seeks(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &InboundTracks,
+        fetch_id: u64,
+    ) -> Result<bool, FetchError> {
         context.timer_table.set_if_earlier(Timer::GroupFetches, context.now + RETRY_INTERVAL);
-        let Some(id) = self.find_track(feed)? else { return Ok(false) };
-        let ([first_group, end_group], join) = (self.groups, feed[id].join);
+        let Some(id) = self.find_track(inbound_tracks)? else { return Ok(false) };
+        let ([first_group, end_group], join) = (self.groups, inbound_tracks[id].join);
         if first_group >= end_group {
             return Ok(true);
         } else if first_group >= join.group {
             // A held route does not advance `join`.
-            if !self.is_held(feed) {
+            if !self.is_held(inbound_tracks) {
                 return Err(FetchError::Incomplete);
             }
         } else if end_group >= join.group {
@@ -261,7 +282,7 @@ impl GroupFetch {
             .max_age
             .map(|(age, time)| (AGE_INDEX, SeekTarget::Age(age + context.now.duration_since(time))));
         for (index, target) in groups.map(|index| (index, SeekTarget::Group(self.groups[index]))).chain(age) {
-            let Some(slot) = feed.find_supplier(id) else { break };
+            let Some(slot) = inbound_tracks.find_supplier(id) else { break };
             let body = QueryBody::Seek { path: self.path.clone(), epoch: self.epoch, target };
             let query_id = FIRST_FETCH_QUERY_ID + QUERY_COUNT * fetch_id + index as u64;
             context.try_send_message(slot, Query::new(query_id, Scope::ANY, body).into());
@@ -269,12 +290,16 @@ impl GroupFetch {
         Ok(false)
     }
 
-    fn read_records(&mut self, context: &mut Context, feed: &mut Feed) -> Result<bool, FetchError> {
-        let Some(id) = self.find_track(feed)? else { return Ok(false) };
+    fn read_records(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+    ) -> Result<bool, FetchError> {
+        let Some(id) = self.find_track(inbound_tracks)? else { return Ok(false) };
         let ([Some(cursor), Some(end)], None) = (&mut self.seqs, self.max_age) else { return Ok(false) };
         while cursor < end {
-            let Some(record) = feed[id].log.get(*cursor).map(|record| record.decode()) else {
-                return match feed.resolve_missing(context, id, *cursor..*end, false) {
+            let Some(record) = inbound_tracks[id].log.get(*cursor).map(|record| record.decode()) else {
+                return match inbound_tracks.resolve_missing(context, id, *cursor..*end, false) {
                     Some(gap) if gap.reason == GapReason::Expired => {
                         Err(FetchError::Expired { oldest_group: gap.last_group + 1 })
                     }
@@ -282,7 +307,7 @@ impl GroupFetch {
                     Some(gap) if gap.reason == GapReason::Overload => {
                         if context.now >= self.refetch_at {
                             self.refetch_at = context.now + RETRY_INTERVAL;
-                            feed.request_records(context, id, *cursor..*end);
+                            inbound_tracks.request_records(context, id, *cursor..*end);
                         }
                         Ok(false)
                     }

@@ -4,9 +4,9 @@ mod coverage;
 mod delivery;
 mod epochs;
 mod event;
-mod feed;
 mod first_dials;
 mod group_fetches;
+mod inbound_tracks;
 mod interest;
 mod lost_relays;
 mod recalls;
@@ -81,10 +81,11 @@ impl SubscriberCore {
     ) -> u64 {
         self.0.update(now, |client, node| {
             let is_covered = client.get_requested_interest().covers(&track);
-            let (Subscriber { fetches, queue, .. }, feed) = client.get_consumer_and_feed();
+            let (Subscriber { fetches, queue, .. }, inbound_tracks) =
+                client.get_consumer_and_inbound_tracks();
             fetches.start_fetch(
                 &mut node.context,
-                feed,
+                inbound_tracks,
                 (track, epoch),
                 (groups, max_age),
                 is_covered,
@@ -95,10 +96,10 @@ impl SubscriberCore {
 
     /// Returns the epochs of a covered `track` whose groups can be fetched, with their sources. Ended and unselected ones count.
     pub fn list_epochs(&self, track: &Path) -> Vec<(Epoch, crate::Source)> {
-        let feed = self.0.role.get_feed();
-        let ids = feed.get_store().get_index().iter_epochs(track);
-        ids.filter(|id| feed.find_supplier(*id).is_some())
-            .map(|id| (feed[id].epoch, feed[id].metadata.source))
+        let inbound_tracks = self.0.role.get_inbound_tracks();
+        let ids = inbound_tracks.get_store().get_index().iter_epochs(track);
+        ids.filter(|id| inbound_tracks.find_supplier(*id).is_some())
+            .map(|id| (inbound_tracks[id].epoch, inbound_tracks[id].metadata.source))
             .collect()
     }
 

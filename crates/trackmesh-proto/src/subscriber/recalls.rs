@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::feed::Feed;
+use super::inbound_tracks::InboundTracks;
 use super::interest::{Interest, Request};
 use crate::client::Client;
 use crate::context::Context;
@@ -51,14 +51,14 @@ struct FinishedWait {
 }
 
 impl Wait {
-    fn poll_listing(&mut self, interest: &Interest, feed: &Feed, slot: Slot) -> bool {
+    fn poll_listing(&mut self, interest: &Interest, inbound_tracks: &InboundTracks, slot: Slot) -> bool {
         if interest.applied.is_empty() || interest.has_request_until(self.started_at) {
             self.prefixes = None;
             return false;
         }
         let prefixes = self.prefixes.get_or_insert_with(|| interest.applied.clone());
         while let Some(prefix) = { prefixes.iter().next().cloned() } {
-            if !feed.is_session_synced(slot, &prefix) {
+            if !inbound_tracks.is_session_synced(slot, &prefix) {
                 return false;
             }
             prefixes.remove(&prefix);
@@ -111,9 +111,10 @@ impl Recalls {
 
     /// Follows a listing within `ancestor`. If it is late, the sessions recall again. Each then waits for all earlier
     /// edits, so its waits start at least one retention apart, which is the rate that a relay serves.
-    pub fn handle_listing(&mut self, context: &Context, feed: &Feed, ancestor: &Prefix) {
-        for (_, time) in
-            self.unlisted_prefixes.extract_if(ancestor.to_range(), |prefix, _| feed.is_synced(prefix))
+    pub fn handle_listing(&mut self, context: &Context, inbound_tracks: &InboundTracks, ancestor: &Prefix) {
+        for (_, time) in self
+            .unlisted_prefixes
+            .extract_if(ancestor.to_range(), |prefix, _| inbound_tracks.is_synced(prefix))
         {
             if context.now >= time + context.timers.retention
                 && self.sessions.values().all(|wait| wait.started_at < time)
@@ -156,18 +157,18 @@ impl Recalls {
         sessions: &SessionTable,
         client: &Client,
         interest: &Interest,
-        feed: &Feed,
+        inbound_tracks: &InboundTracks,
     ) {
         self.has_changes = false;
         let primary = client.get_primary().filter(|slot| self.sessions.contains_key(slot));
         self.update_partition(context, primary.map(|slot| &sessions[slot]));
-        let scope = feed.get_scope();
+        let scope = inbound_tracks.get_scope();
         for slot in client.iter_active_slots().filter(|_| scope.has_records()) {
             if self.sessions.contains_key(&slot) {
                 continue;
             }
             let wait = self.waits.entry(slot).or_insert(Wait { started_at: context.now, prefixes: None });
-            if !wait.poll_listing(interest, feed, slot) {
+            if !wait.poll_listing(interest, inbound_tracks, slot) {
                 continue;
             }
             let started_at = self.waits.remove(&slot).expect("`slot` has a wait").started_at;

@@ -5,14 +5,14 @@ use crate::Scope;
 use crate::wire::{Chunk, QueryBody};
 use std::collections::BTreeSet;
 
-use super::feed::{Feed, FeedEvent};
 use super::first_dials::FirstDials;
+use super::inbound_tracks::{FeedEvent, InboundTracks};
 use super::interest::{Interest, Request};
 use super::lost_relays::LostRelays;
 use super::recalls::Recalls;
 use crate::batch::Batch;
 use crate::budget::Work;
-use crate::client::{Client, Evidence, LagSample, Overload};
+use crate::client::{Client, LagSample, Overload, OverloadReport};
 use crate::context::Context;
 use crate::engine::{Engine, Role};
 use crate::node::Node;
@@ -24,7 +24,7 @@ use crate::timer::Timer;
 use crate::wire::{Edit, Hello, SessionMessage, TrackMessage};
 use crate::{ClientConfig, CloseReason, GapReason, PeerKind, Prefix, PrefixSet, SessionId, Timestamp};
 
-/// What turns a [`Feed`] into the events of an application.
+/// What turns a [`InboundTracks`] into the events of an application.
 pub(super) trait Consumer: Default {
     /// The class of the interest set.
     const CLASS: InterestClass;
@@ -33,7 +33,7 @@ pub(super) trait Consumer: Default {
     fn handle_applied(
         &mut self,
         _context: &mut Context,
-        _feed: &mut Feed,
+        _inbound_tracks: &mut InboundTracks,
         _request: &Request,
         _interest: &PrefixSet,
     ) {
@@ -42,26 +42,32 @@ pub(super) trait Consumer: Default {
     fn handle_removed(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         prefixes: &[Prefix],
         interest: &PrefixSet,
     );
-    fn handle_synced(&mut self, context: &mut Context, feed: &mut Feed, prefix: Prefix);
+    fn handle_synced(&mut self, context: &mut Context, inbound_tracks: &mut InboundTracks, prefix: Prefix);
     fn handle_track_changed(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         id: TrackId,
         interest: &PrefixSet,
     );
-    fn handle_track_readable(&mut self, _context: &mut Context, _feed: &mut Feed, _id: TrackId) {}
+    fn handle_track_readable(
+        &mut self,
+        _context: &mut Context,
+        _inbound_tracks: &mut InboundTracks,
+        _id: TrackId,
+    ) {
+    }
     /// The sweep visits each track that [`Self::needs_records`] once a second.
-    fn handle_track_swept(&mut self, _context: &mut Context, _feed: &Feed, _id: TrackId) {}
-    fn handle_track_overdue(&mut self, _context: &Context, _feed: &Feed, _id: TrackId) {}
+    fn handle_track_swept(&mut self, _context: &mut Context, _inbound_tracks: &InboundTracks, _id: TrackId) {}
+    fn handle_track_overdue(&mut self, _context: &Context, _inbound_tracks: &InboundTracks, _id: TrackId) {}
     fn handle_message(
         &mut self,
         _context: &mut Context,
-        _feed: &mut Feed,
+        _inbound_tracks: &mut InboundTracks,
         _message: SessionMessage<'_>,
         _interest: &PrefixSet,
     ) {
@@ -81,12 +87,12 @@ pub(super) trait Consumer: Default {
     fn refers_to(&self, _id: TrackId) -> bool {
         false
     }
-    fn handle_timer(&mut self, _context: &mut Context, _feed: &mut Feed, _timer: Timer) {}
+    fn handle_timer(&mut self, _context: &mut Context, _inbound_tracks: &mut InboundTracks, _timer: Timer) {}
 }
 
 pub(super) struct Receiver<C> {
     pub client: Client,
-    feed: Feed,
+    inbound_tracks: InboundTracks,
     interest: Interest,
     consumer: C,
     /// A request that is in force and reported, and whose tracks are still to be visited.
@@ -110,7 +116,7 @@ impl<C: Consumer> Receiver<C> {
             .get_config()
             .max_lag
             .filter(|max_lag| C::CLASS.has_records() && *max_lag < node.timers().retention / 10 * 9);
-        let feed = Feed::new(
+        let inbound_tracks = InboundTracks::new(
             &node.context,
             Scope::ANY.with_class(max_lag.map_or(C::CLASS, InterestClass::from_max_lag)),
             max_lag,
@@ -122,7 +128,7 @@ impl<C: Consumer> Receiver<C> {
             node,
             Self {
                 client,
-                feed,
+                inbound_tracks,
                 first_dials,
                 has_deferred_listing,
                 interest,
@@ -141,12 +147,12 @@ impl<C: Consumer> Receiver<C> {
         &mut self.consumer
     }
 
-    pub fn get_feed(&self) -> &Feed {
-        &self.feed
+    pub fn get_inbound_tracks(&self) -> &InboundTracks {
+        &self.inbound_tracks
     }
 
-    pub fn get_consumer_and_feed(&mut self) -> (&mut C, &mut Feed) {
-        (&mut self.consumer, &mut self.feed)
+    pub fn get_consumer_and_inbound_tracks(&mut self) -> (&mut C, &mut InboundTracks) {
+        (&mut self.consumer, &mut self.inbound_tracks)
     }
 
     /// Returns the interest set after all requested edits.
@@ -187,10 +193,10 @@ impl<C: Consumer> Receiver<C> {
         for slot in self.client.iter_active_slots().filter(|_| !self.client.is_renewing()) {
             let accepts_shares = self.client.accepts_shares(slot);
             if accepts_shares && self.client.needs_rates() {
-                self.feed.request_rates(context, slot);
+                self.inbound_tracks.request_rates(context, slot);
             }
             let split = self.client.get_split().filter(|_| accepts_shares);
-            self.feed.assign_shares(context, slot, split, || self.interest.build_sent_set(slot));
+            self.inbound_tracks.assign_shares(context, slot, split, || self.interest.build_sent_set(slot));
         }
     }
 
@@ -206,7 +212,7 @@ impl<C: Consumer> Receiver<C> {
             self.client.wake_sessions(context);
         } else {
             for slot in self.client.iter_active_slots() {
-                self.interest.send_edits(slot, |edit| self.feed.request_edit(context, slot, edit));
+                self.interest.send_edits(slot, |edit| self.inbound_tracks.request_edit(context, slot, edit));
             }
         }
     }
@@ -223,7 +229,7 @@ impl<C: Consumer> Receiver<C> {
 
     /// Reports the added prefixes within `ancestor` whose listings are complete.
     fn report_synced(&mut self, context: &mut Context, ancestor: &Prefix) {
-        self.recalls.handle_listing(context, &self.feed, ancestor);
+        self.recalls.handle_listing(context, &self.inbound_tracks, ancestor);
         self.report_listed_prefixes(context, ancestor);
     }
 
@@ -232,14 +238,14 @@ impl<C: Consumer> Receiver<C> {
             return;
         }
         for prefix in Vec::from_iter(
-            self.unsynced.extract_if(ancestor.to_range(), |prefix| self.feed.is_synced(prefix)),
+            self.unsynced.extract_if(ancestor.to_range(), |prefix| self.inbound_tracks.is_synced(prefix)),
         ) {
-            self.consumer.handle_synced(context, &mut self.feed, prefix);
+            self.consumer.handle_synced(context, &mut self.inbound_tracks, prefix);
         }
     }
 
     fn send_recalls(&mut self, context: &mut Context, sessions: &SessionTable) {
-        self.recalls.send_recalls(context, sessions, &self.client, &self.interest, &self.feed);
+        self.recalls.send_recalls(context, sessions, &self.client, &self.interest, &self.inbound_tracks);
         if let Some(slot) = self.client.get_primary().filter(|slot| self.recalls.has_recalled(*slot)) {
             self.lost_relays.report_crashes(context, slot);
         }
@@ -248,7 +254,7 @@ impl<C: Consumer> Receiver<C> {
     fn handle_grant(&mut self, node: &mut Node, slot: Slot, grant: &PrefixSet) -> Result<(), CloseReason> {
         let context = &mut node.context;
         if self.client.handle_grant(context, slot)? {
-            self.feed.apply_grant(context, slot, grant)?;
+            self.inbound_tracks.apply_grant(context, slot, grant)?;
             if let Some(request) = self.interest.restrict(context.now, grant) {
                 self.start_cut(context, request);
                 self.finish_cut(context);
@@ -264,7 +270,7 @@ impl<C: Consumer> Receiver<C> {
     fn redial_diverged_sessions(&self, node: &mut Node) {
         for slot in self.client.iter_active_slots() {
             if self.client.iter_renewing_slots().all(|other| other != slot)
-                && !self.feed.has_interest(slot, &self.interest.build_sent_set(slot))
+                && !self.inbound_tracks.has_interest(slot, &self.interest.build_sent_set(slot))
             {
                 self.client.redial_for_renewal(node, slot);
             }
@@ -272,7 +278,7 @@ impl<C: Consumer> Receiver<C> {
     }
 
     fn start_cut(&mut self, context: &mut Context, request: Request) {
-        self.consumer.handle_applied(context, &mut self.feed, &request, &self.interest.applied);
+        self.consumer.handle_applied(context, &mut self.inbound_tracks, &request, &self.interest.applied);
         self.recalls.handle_applied(&request, &self.interest.applied);
         self.unfinished_cut = Some(request);
         context.schedule_work(Timer::Cut);
@@ -282,8 +288,8 @@ impl<C: Consumer> Receiver<C> {
     #[inline]
     fn finish_cut(&mut self, context: &mut Context) {
         let Some(Request { edit, .. }) = self.unfinished_cut.take() else { return };
-        self.feed.park_routes(context);
-        self.consumer.handle_removed(context, &mut self.feed, &edit.remove, &self.interest.applied);
+        self.inbound_tracks.park_routes(context);
+        self.consumer.handle_removed(context, &mut self.inbound_tracks, &edit.remove, &self.interest.applied);
         for prefix in &edit.remove {
             self.unsynced.remove(prefix);
         }
@@ -291,14 +297,19 @@ impl<C: Consumer> Receiver<C> {
             // Another session may still cover the prefix, and so count as synced without announcing these tracks again.
             if self.client.iter_active_slots().nth(1).is_some() {
                 for id in Vec::from_iter(
-                    self.feed.get_store().get_index().iter_range(Scope::ANY, prefix.to_range()),
+                    self.inbound_tracks.get_store().get_index().iter_range(Scope::ANY, prefix.to_range()),
                 ) {
-                    self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);
+                    self.consumer.handle_track_changed(
+                        context,
+                        &mut self.inbound_tracks,
+                        id,
+                        &self.interest.applied,
+                    );
                 }
             }
-            self.recalls.handle_listing(context, &self.feed, &prefix);
-            if self.feed.is_synced(&prefix) && !self.try_defer_listing(context.now) {
-                self.consumer.handle_synced(context, &mut self.feed, prefix);
+            self.recalls.handle_listing(context, &self.inbound_tracks, &prefix);
+            if self.inbound_tracks.is_synced(&prefix) && !self.try_defer_listing(context.now) {
+                self.consumer.handle_synced(context, &mut self.inbound_tracks, prefix);
             } else {
                 self.unsynced.insert(prefix);
             }
@@ -317,8 +328,8 @@ impl<C: Consumer> Role for Receiver<C> {
         self.client.build_hello(session.options.relay_index)
     }
 
-    fn review_close(&mut self, node: &Node, slot: Slot, reason: CloseReason) -> CloseReason {
-        self.client.review_close(node, slot, reason)
+    fn reconcile_close(&mut self, node: &Node, slot: Slot, reason: CloseReason) -> CloseReason {
+        self.client.reconcile_close(node, slot, reason)
     }
 
     fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {
@@ -343,17 +354,17 @@ impl<C: Consumer> Role for Receiver<C> {
         self.first_dials.record_end(session.options.relay_index);
         self.client.handle_closed(slot);
         self.interest.handle_closed(slot);
-        self.feed.remove_link(context, slot);
+        self.inbound_tracks.remove_link(context, slot);
     }
 
     fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
         self.finish_cut(context);
-        self.feed.advance_cut(context, slot)
+        self.inbound_tracks.advance_cut(context, slot)
     }
 
     #[inline]
     fn prefetch_records(&self, slot: Slot, input: &[u8]) -> usize {
-        self.feed.prefetch_records(slot, input)
+        self.inbound_tracks.prefetch_records(slot, input)
     }
 
     #[inline]
@@ -367,11 +378,11 @@ impl<C: Consumer> Role for Receiver<C> {
         // The cut may be that of another session.
         self.finish_cut(context);
         if chunk.queue_delay > 0 {
-            let link_delay = self.feed.get_requester(slot).map_or(0, Requester::get_link_delay);
+            let link_delay = self.inbound_tracks.get_requester(slot).map_or(0, Requester::get_link_delay);
             let lag = Chunk::decode_delay(chunk.queue_delay.saturating_add(link_delay));
             self.client.sample_session_lag(context, slot, LagSample::Path(lag));
         }
-        self.feed.handle_chunk(context, slot, chunk, encoded_bytes)
+        self.inbound_tracks.handle_chunk(context, slot, chunk, encoded_bytes)
     }
 
     fn handle_track_message(
@@ -386,7 +397,7 @@ impl<C: Consumer> Role for Receiver<C> {
         {
             self.client.sample_session_lag(context, slot, LagSample::Skip);
         }
-        self.feed.handle_message(context, slot, message)
+        self.inbound_tracks.handle_message(context, slot, message)
     }
 
     fn handle_peer_limits(&mut self, node: &mut Node, session: SessionId) {
@@ -427,16 +438,18 @@ impl<C: Consumer> Role for Receiver<C> {
             }
             SessionMessage::Query(_) | SessionMessage::PrefixGap { .. } => self.consumer.handle_message(
                 &mut node.context,
-                &mut self.feed,
+                &mut self.inbound_tracks,
                 message,
                 &self.interest.applied,
             ),
-            SessionMessage::Rate { alias, rate } => self.feed.handle_rate(session.into(), alias, rate)?,
+            SessionMessage::Rate { alias, rate } => {
+                self.inbound_tracks.handle_rate(session.into(), alias, rate)?
+            }
             SessionMessage::Overdue(overdue) => {
-                self.feed.handle_overdue(&mut node.context, session.into(), overdue)
+                self.inbound_tracks.handle_overdue(&mut node.context, session.into(), overdue)
             }
             SessionMessage::Deny { path, epoch, is_denied } => {
-                self.feed.observe_denial(&path, epoch, is_denied)
+                self.inbound_tracks.observe_denial(&path, epoch, is_denied)
             }
             message => self.client.handle_message(node, session.into(), message)?,
         }
@@ -444,14 +457,14 @@ impl<C: Consumer> Role for Receiver<C> {
     }
 
     fn handle_ack(&mut self, context: &mut Context, slot: Slot, _bytes_read: u64) {
-        self.feed.handle_ack(context.now, slot);
+        self.inbound_tracks.handle_ack(context.now, slot);
         if self
-            .feed
+            .inbound_tracks
             .iter_unlisted_prefixes(slot)
             .any(|prefix| self.interest.applied.contains(prefix) && !self.unsynced.contains(prefix))
             && self.unfinished_cut.is_none()
         {
-            self.client.record_overload(context, slot, Overload::Listing, Evidence::default());
+            self.client.record_overload(context, slot, Overload::Listing, OverloadReport::default());
         }
     }
 
@@ -464,23 +477,24 @@ impl<C: Consumer> Role for Receiver<C> {
     }
 
     fn handle_link_delays(&mut self, context: &Context, slot: Slot, inbound_delay: u8, _outbound_delay: u8) {
-        self.feed.set_link_delay(slot, inbound_delay);
+        self.inbound_tracks.set_link_delay(slot, inbound_delay);
         self.client.sample_session_lag(context, slot, LagSample::Link(Chunk::decode_delay(inbound_delay)));
     }
 
     fn finish_input(&mut self, context: &mut Context, slot: Slot) {
-        self.feed.handle_input(context.now, slot);
-        self.feed.enforce_cache_limit(context);
+        self.inbound_tracks.handle_input(context.now, slot);
+        self.inbound_tracks.enforce_cache_limit(context);
     }
 
     #[inline]
     fn process_events(&mut self, node: &mut Node) {
-        self.client.update_share_rates(node.now(), || self.feed.iter_live_tracks(&self.interest.applied));
+        self.client
+            .update_share_rates(node.now(), || self.inbound_tracks.iter_live_tracks(&self.interest.applied));
         if self.client.select_sessions(node) {
             self.finish_cut(&mut node.context);
             for slot in self.client.iter_active_slots() {
-                self.feed.update_link(&mut node.context, slot, node.sessions[slot].is_working());
-                self.feed
+                self.inbound_tracks.update_link(&mut node.context, slot, node.sessions[slot].is_working());
+                self.inbound_tracks
                     .set_heartbeat_interval(slot, node.sessions[slot].get_heartbeat_interval(node.timers()));
             }
             if std::mem::take(&mut self.is_refused) {
@@ -491,26 +505,33 @@ impl<C: Consumer> Role for Receiver<C> {
             self.send_recalls(&mut node.context, &node.sessions);
         }
         let context = &mut node.context;
-        while let Some(event) = self.feed.poll_event() {
+        while let Some(event) = self.inbound_tracks.poll_event() {
             match event {
                 FeedEvent::TrackReadable(id) => {
-                    self.consumer.handle_track_readable(context, &mut self.feed, id)
+                    self.consumer.handle_track_readable(context, &mut self.inbound_tracks, id)
                 }
-                FeedEvent::TrackOverdue(id) => self.consumer.handle_track_overdue(context, &self.feed, id),
+                FeedEvent::TrackOverdue(id) => {
+                    self.consumer.handle_track_overdue(context, &self.inbound_tracks, id)
+                }
                 FeedEvent::TrackChanged(id) => {
                     context.budget.spend(Work::Change, 1);
-                    self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);
+                    self.consumer.handle_track_changed(
+                        context,
+                        &mut self.inbound_tracks,
+                        id,
+                        &self.interest.applied,
+                    );
                 }
                 FeedEvent::EditApplied(slot) => {
                     // The application learns of the edit before the client visits the tracks that it uncovers.
                     context.budget.exhaust();
                     match self.interest.handle_marker(slot) {
                         Some(request) => self.start_cut(context, request),
-                        None => self.feed.park_routes(context),
+                        None => self.inbound_tracks.park_routes(context),
                     }
                     self.advance_requests(context);
                 }
-                FeedEvent::SharesChanged => self.feed.park_routes(context),
+                FeedEvent::SharesChanged => self.inbound_tracks.park_routes(context),
                 FeedEvent::Synced(prefix) => {
                     // A session that lags behind another may list an ancestor of the applied prefixes.
                     self.report_synced(context, &prefix);
@@ -527,10 +548,10 @@ impl<C: Consumer> Role for Receiver<C> {
     }
 
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
-        let has_edits_in_flight =
-            self.interest.has_edits_in_flight(session.into()) || self.feed.awaits_markers(session.into());
+        let has_edits_in_flight = self.interest.has_edits_in_flight(session.into())
+            || self.inbound_tracks.awaits_markers(session.into());
         self.client.write_token(session.into(), has_edits_in_flight, batch);
-        self.feed.write_requests(&mut node.context, session.into(), batch);
+        self.inbound_tracks.write_requests(&mut node.context, session.into(), batch);
         !batch.has_capacity()
     }
 
@@ -539,18 +560,18 @@ impl<C: Consumer> Role for Receiver<C> {
         self.finish_cut(context);
         match timer {
             Timer::Cut => {}
-            Timer::Sweep => self.feed.advance_sweep(context, &mut self.consumer),
-            Timer::Reconnect => self.feed.end_grace_period(),
+            Timer::Sweep => self.inbound_tracks.advance_sweep(context, &mut self.consumer),
+            Timer::Reconnect => self.inbound_tracks.end_grace_period(),
             Timer::Standby => self.client.mark_changed(),
-            _ => self.consumer.handle_timer(context, &mut self.feed, timer),
+            _ => self.consumer.handle_timer(context, &mut self.inbound_tracks, timer),
         }
     }
 
     fn get_store(&self) -> &TrackStore {
-        self.feed.get_store()
+        self.inbound_tracks.get_store()
     }
 
     fn get_requester(&self, slot: Slot) -> Option<&Requester> {
-        self.feed.get_requester(slot)
+        self.inbound_tracks.get_requester(slot)
     }
 }

@@ -1,7 +1,7 @@
 //! Tells a watcher's application which sources each listed path has (S2).
 
 use super::event::ListingEvent;
-use super::feed::Feed;
+use super::inbound_tracks::InboundTracks;
 use crate::interest::Availability;
 use crate::store::{TrackColumn, TrackId};
 
@@ -26,15 +26,20 @@ impl SourceStates {
     }
 
     /// Returns an event if the state of epoch `id` has changed.
-    pub fn update_track(&mut self, feed: &Feed, id: TrackId, is_listed: bool) -> Option<ListingEvent> {
+    pub fn update_track(
+        &mut self,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+        is_listed: bool,
+    ) -> Option<ListingEvent> {
         let states = self.0.as_mut()?;
-        let state = match feed.get_availability(id) {
+        let state = match inbound_tracks.get_availability(id) {
             _ if !is_listed => SourceState::Absent,
             Availability::Pending => return None,
             Availability::Live => SourceState::Live,
             _ => SourceState::Idle,
         };
-        let (track, previous_state) = (&feed[id], std::mem::replace(&mut states[id], state));
+        let (track, previous_state) = (&inbound_tracks[id], std::mem::replace(&mut states[id], state));
         (state != previous_state).then(|| ListingEvent::SourceChanged {
             track: track.path.clone(),
             source: track.metadata.source,

@@ -4,7 +4,7 @@ use crate::InterestClass;
 use std::collections::{BTreeSet, VecDeque};
 
 use super::event::ListingEvent;
-use super::feed::Feed;
+use super::inbound_tracks::InboundTracks;
 use super::role::{Consumer, Receiver};
 use super::source_states::SourceStates;
 use crate::client::{TokenSizeError, check_token};
@@ -73,9 +73,9 @@ struct Watcher {
 
 impl Watcher {
     /// Returns whether another epoch lists the path of the unlisted track `id`.
-    fn is_path_listed(&self, feed: &Feed, id: TrackId) -> bool {
-        let to_key = |other| (feed[id].path.clone(), other);
-        feed[id].path_id.is_some()
+    fn is_path_listed(&self, inbound_tracks: &InboundTracks, id: TrackId) -> bool {
+        let to_key = |other| (inbound_tracks[id].path.clone(), other);
+        inbound_tracks[id].path_id.is_some()
             && self.tracks.range(to_key(TrackId::default())..=to_key(TrackId::MAX)).next().is_some()
     }
 }
@@ -86,7 +86,7 @@ impl Consumer for Watcher {
     fn handle_removed(
         &mut self,
         _context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         prefixes: &[Prefix],
         interest: &PrefixSet,
     ) {
@@ -94,7 +94,7 @@ impl Consumer for Watcher {
             let mut last_path = None;
             for (track, id) in self.tracks.extract_if(to_key_range(range), |_| true) {
                 self.is_listed[id] = false;
-                self.events.extend(self.sources.update_track(feed, id, false));
+                self.events.extend(self.sources.update_track(inbound_tracks, id, false));
                 if last_path.replace(track.clone()).as_ref() != Some(&track) {
                     self.events.push_back(ListingEvent::Removed { track });
                 }
@@ -102,34 +102,34 @@ impl Consumer for Watcher {
         }
     }
 
-    fn handle_synced(&mut self, _context: &mut Context, _feed: &mut Feed, prefix: Prefix) {
+    fn handle_synced(&mut self, _context: &mut Context, _inbound_tracks: &mut InboundTracks, prefix: Prefix) {
         self.events.push_back(ListingEvent::Synced { prefix });
     }
 
     fn handle_track_changed(
         &mut self,
         _context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         id: TrackId,
         interest: &PrefixSet,
     ) {
-        let path = &feed[id].path;
-        if feed.get_availability(id) > Availability::Pending {
+        let path = &inbound_tracks[id].path;
+        if inbound_tracks.get_availability(id) > Availability::Pending {
             if !self.is_listed[id] && interest.covers(path) {
-                if !self.is_path_listed(feed, id) {
+                if !self.is_path_listed(inbound_tracks, id) {
                     self.events.push_back(ListingEvent::Added { track: path.clone() });
                 }
                 self.is_listed[id] = true;
                 self.tracks.insert((path.clone(), id));
             }
-        } else if self.is_listed[id] && !feed.is_available(id) {
+        } else if self.is_listed[id] && !inbound_tracks.is_available(id) {
             self.is_listed[id] = false;
             self.tracks.remove(&(path.clone(), id));
-            if !self.is_path_listed(feed, id) {
+            if !self.is_path_listed(inbound_tracks, id) {
                 self.events.push_back(ListingEvent::Removed { track: path.clone() });
             }
         }
-        self.events.extend(self.sources.update_track(feed, id, self.is_listed[id]));
+        self.events.extend(self.sources.update_track(inbound_tracks, id, self.is_listed[id]));
     }
 
     fn refers_to(&self, id: TrackId) -> bool {

@@ -120,7 +120,7 @@ impl Query {
     }
 
     /// Returns whether it travels toward the origin.
-    pub(crate) fn is_question(&self) -> bool {
+    pub(crate) fn is_seek_request(&self) -> bool {
         !matches!(
             self.body,
             QueryBody::Position { .. }

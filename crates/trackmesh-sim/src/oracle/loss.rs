@@ -15,7 +15,7 @@ const SKIP_MARGIN: Duration = millis(150);
 /// Why a group could not be delivered.
 #[derive(Clone, Copy, Debug, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
-enum Excuse {
+enum LossExemption {
     Retention,
     CacheBudget,
     Capacity,
@@ -89,15 +89,15 @@ impl Track<'_> {
             && self.iter_holders(frame).all(|(relay, lifetime)| lifetime.end > now && is_connected(relay))
     }
 
-    fn find_excuse(&self, loss: &Loss, frame: &WrittenFrame) -> Option<Excuse> {
+    fn find_excuse(&self, loss: &Loss, frame: &WrittenFrame) -> Option<LossExemption> {
         let (context, source) = (self.context, self.get_source());
         let allows_loss = context.conditions.allows_loss;
         match loss.gap_reason {
             Some(GapReason::Overload) if allows_loss && self.exceeds_max_lag(loss, frame) => {
-                return Some(Excuse::MaxLag);
+                return Some(LossExemption::MaxLag);
             }
             Some(_) if allows_loss && self.is_oversized_join(loss, frame) => {
-                return Some(Excuse::MaxGroupBytes);
+                return Some(LossExemption::MaxGroupBytes);
             }
             _ if self.was_deliverable(frame, loss.required_since) => return None,
             _ => {}
@@ -110,12 +110,18 @@ impl Track<'_> {
         let backlog_start = subtract_duration(frame.written_at, FAILOVER_TIME * u32::from(is_in_break));
         let has_failed = source.stopped_at.is_some() && !source.is_flushed;
         let excuses = [
-            (Excuse::Retention, may_expire && frame.written_at + context.conditions.retention <= context.now),
-            (Excuse::HolderStopped, has_failed && !self.has_surviving_witness(frame)),
-            (Excuse::CacheBudget, has_failed && self.may_be_evicted()),
-            (Excuse::CacheBudget, allows_loss && source.find_eviction_time(backlog_start) <= context.now),
             (
-                Excuse::Capacity,
+                LossExemption::Retention,
+                may_expire && frame.written_at + context.conditions.retention <= context.now,
+            ),
+            (LossExemption::HolderStopped, has_failed && !self.has_surviving_witness(frame)),
+            (LossExemption::CacheBudget, has_failed && self.may_be_evicted()),
+            (
+                LossExemption::CacheBudget,
+                allows_loss && source.find_eviction_time(backlog_start) <= context.now,
+            ),
+            (
+                LossExemption::Capacity,
                 has_slow_link && !self.get_paths().has_spare_capacity(frame.written_at..context.now),
             ),
         ];

@@ -7,7 +7,7 @@ use super::RETURN_DELAY;
 use super::load::{Load, compute_drain_rate};
 use super::sample::Measurement;
 use crate::context::Context;
-use crate::relay::supply::Supply;
+use crate::relay::inbound_state::InboundState;
 use crate::{OriginId, SessionId, Timestamp};
 
 /// How long a measurement counts after its sample, or after the last move that it has prevented.
@@ -82,28 +82,28 @@ impl Capacities {
     }
 
     /// Returns whether `session` may yet lag because of interest that has moved to it.
-    pub fn is_on_trial(&self, now: Timestamp, session: SessionId) -> bool {
+    pub fn has_recent_migration(&self, now: Timestamp, session: SessionId) -> bool {
         self.last_moves.get(&session).is_some_and(|(time, _)| now < *time + TRIAL_DURATION)
     }
 
     pub fn measure_load(
         &self,
         context: &mut Context,
-        supply: &Supply,
+        inbound_state: &InboundState,
         session: SessionId,
         measurement: &Measurement,
     ) -> Load {
         let last_move =
             self.last_moves.get(&session).filter(|(time, _)| context.now < *time + MEASUREMENT_LIFETIME);
         let source_slot = last_move.map(|(_, source)| (*source).into());
-        Load::measure(context, supply, session.into(), source_slot, measurement)
+        Load::measure(context, inbound_state, session.into(), source_slot, measurement)
     }
 
     /// Returns the one of `sessions` that takes `request`: the first with ample spare capacity, or else the one with the most.
     pub fn reserve_rate(
         &mut self,
         context: &mut Context,
-        supply: &Supply,
+        inbound_state: &InboundState,
         sessions: &[SessionId],
         request: Request,
         policy: Policy,
@@ -116,7 +116,8 @@ impl Capacities {
         };
         let mut best = None;
         for &session in sessions {
-            let Some(spare_rate) = self.compute_spare_rate(context, supply, session, request.origin) else {
+            let Some(spare_rate) = self.compute_spare_rate(context, inbound_state, session, request.origin)
+            else {
                 return Some(session);
             };
             let capacity = &self.by_session[&session];
@@ -141,14 +142,15 @@ impl Capacities {
     fn compute_spare_rate(
         &mut self,
         context: &mut Context,
-        supply: &Supply,
+        inbound_state: &InboundState,
         session: SessionId,
         origin: OriginId,
     ) -> Option<i64> {
         let measurement = (self.get_measurement(context.now, session))
             .filter(|measurement| measurement.affects_all_origins || measurement.origins.contains(&origin))?;
-        let spare_rate = (self.by_session[&session].spare_rate)
-            .unwrap_or_else(|| self.measure_load(context, supply, session, measurement).get_spare_rate());
+        let spare_rate = (self.by_session[&session].spare_rate).unwrap_or_else(|| {
+            self.measure_load(context, inbound_state, session, measurement).get_spare_rate()
+        });
         let capacity = self.by_session.get_mut(&session)?;
         if spare_rate >= 0 && capacity.measurement.origins.contains(&origin) {
             capacity.expires_at =

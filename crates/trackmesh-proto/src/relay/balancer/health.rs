@@ -77,7 +77,7 @@ impl Relay {
         context: &Context,
         peers: impl Iterator<Item = SessionId> + Clone,
     ) -> (Vec<SessionId>, Duration) {
-        let (fan_out, store) = (self.forwarder.get_fan_out(), &self.forwarder.get_supply().store);
+        let (fan_out, store) = (self.forwarder.get_fan_out(), &self.forwarder.get_inbound_state().store);
         let responders = peers.map(|session| (session, &fan_out[session.into()]));
         let (mut sessions, mut lags): (Vec<_>, Vec<_>) = (responders.clone())
             .map(|(session, responder)| (session, responder.estimate_lag(context.now, store)))

@@ -39,7 +39,7 @@ pub(super) struct History {
 
 /// Why interest leaves a session.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Condition {
+pub(super) struct MigrationReason {
     /// The excess of its demand goes to any neighbour that has spare capacity.
     pub is_overloaded: bool,
     /// Its lag persists, whatever its capacity. All of its demand goes to idle neighbours.
@@ -49,7 +49,12 @@ pub(super) struct Condition {
 }
 
 impl History {
-    pub fn add_sample(&mut self, now: Timestamp, load: &Load, peer_health: Health) -> Option<Condition> {
+    pub fn add_sample(
+        &mut self,
+        now: Timestamp,
+        load: &Load,
+        peer_health: Health,
+    ) -> Option<MigrationReason> {
         self.idle_at = self.idle_at.max(now + PEAK_INTERVAL);
         self.full_count = if load.is_full() {
             MIN_FULL_COUNT.min(self.full_count + 1)
@@ -73,7 +78,7 @@ impl History {
             (is_late, self.idle_at) = (true, now + RETURN_DELAY);
         }
         self.started_at = (is_overloaded || is_late).then_some(self.started_at.unwrap_or(now));
-        Some(Condition { is_overloaded, is_late, duration: now.duration_since(self.started_at?) })
+        Some(MigrationReason { is_overloaded, is_late, duration: now.duration_since(self.started_at?) })
     }
 
     /// Returns whether the session is late.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::history::Condition;
+use super::history::MigrationReason;
 use super::load::Load;
 use super::sample::SAMPLE_DURATION;
 use crate::budget::Work;
@@ -40,19 +40,20 @@ impl Relay {
         context: &mut Context,
         session: SessionId,
         load: &Load,
-        condition: Condition,
+        condition: MigrationReason,
     ) {
-        let (supply, kept_sources) = (self.forwarder.get_supply(), &mut self.balancer.kept_sources.0);
+        let (inbound_state, kept_sources) =
+            (self.forwarder.get_inbound_state(), &mut self.balancer.kept_sources.0);
         kept_sources.retain(|slot, (_, expires_at)| *slot != session.into() && context.now < *expires_at);
         let mut rates = BTreeMap::<u64, f64>::new();
-        for (inbound, stride) in supply.fan_in[session.into()].iter_sampled_tracks() {
+        for (inbound, stride) in inbound_state.fan_in[session.into()].iter_sampled_tracks() {
             context.budget.spend(Work::Visit, 1);
             if inbound.routes.iter_active().any(|(scope, state)| {
                 scope.has_records()
                     && state == RouteState::Live
                     && scope.get_origin().is_some_and(|origin| load.has_origin(origin))
             }) {
-                let track = &supply.store[inbound.id];
+                let track = &inbound_state.store[inbound.id];
                 *rates.entry(track.metadata.source.id).or_default() +=
                     track.rate.to_bytes_per_second() as f64 * stride as f64;
             }

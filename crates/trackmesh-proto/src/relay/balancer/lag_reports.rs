@@ -13,15 +13,15 @@ use crate::wire::{Chunk, SessionMessage};
 impl Relay {
     /// Sends `LAG` to the relays that read a track for which the session in `slot` may have brought them nothing.
     pub(super) fn report_lag(&self, context: &mut Context, slot: Slot, measurement: &Measurement) {
-        let (supply, fan_out) = (self.forwarder.get_supply(), self.forwarder.get_fan_out());
-        let (requester, mut readers) = (&supply.fan_in[slot], BTreeSet::new());
+        let (inbound_state, fan_out) = (self.forwarder.get_inbound_state(), self.forwarder.get_fan_out());
+        let (requester, mut readers) = (&inbound_state.fan_in[slot], BTreeSet::new());
         for (inbound, _) in requester.iter_sampled_tracks() {
-            let track = &supply.store[inbound.id];
+            let track = &inbound_state.store[inbound.id];
             let is_silent =
                 track.log.get_last_write().is_none_or(|time| context.now > time + SAMPLE_DURATION);
             if (is_silent || has_backlog(requester, inbound, track))
                 && let origin @ Some(_) =
-                    find_sending_origin(context.now, supply, slot, inbound.id, measurement)
+                    find_sending_origin(context.now, inbound_state, slot, inbound.id, measurement)
             {
                 for (reader, cursor) in fan_out.iter_readers(inbound.id) {
                     context.budget.spend(Work::Read, 1);

@@ -7,7 +7,7 @@ use super::capacities::Request;
 use super::sample::Measurement;
 use crate::budget::Work;
 use crate::context::Context;
-use crate::relay::supply::Supply;
+use crate::relay::inbound_state::InboundState;
 use crate::requester::{InboundTrack, Requester};
 use crate::scope::Share;
 use crate::slot::Slot;
@@ -38,12 +38,12 @@ pub(super) type Moves = BTreeMap<(OriginId, SessionId), Vec<Share>>;
 /// It follows the requested interest, because markers and announcements wait behind the queue.
 pub(super) fn find_sending_origin(
     now: Timestamp,
-    supply: &Supply,
+    inbound_state: &InboundState,
     slot: Slot,
     id: TrackId,
     measurement: &Measurement,
 ) -> Option<OriginId> {
-    let (requester, track) = (&supply.fan_in[slot], &supply.store[id]);
+    let (requester, track) = (&inbound_state.fan_in[slot], &inbound_state.store[id]);
     let inbound = requester.get_track(id);
     // A rate is reported only with records, so that of an idle track is stale.
     let is_idle = track.is_ended
@@ -52,12 +52,12 @@ pub(super) fn find_sending_origin(
         return None;
     }
     let is_requested = |scope| {
-        supply.upstreams.get_slot(scope) == Some(slot)
+        inbound_state.upstreams.get_slot(scope) == Some(slot)
             && inbound.and_then(|inbound| inbound.routes.get(scope)) != Some(RouteState::Held)
-            && supply.demand.get(scope).find_outermost(&track.path).is_some()
+            && inbound_state.demand.get(scope).find_outermost(&track.path).is_some()
     };
     track.origins.iter().copied().filter(|origin| measurement.origins.contains(origin)).find(|origin| {
-        let mut classes = supply.upstreams.iter_classes();
+        let mut classes = inbound_state.upstreams.iter_classes();
         classes.any(|class| {
             class.has_records() && class.includes(track.share) && is_requested(Scope::new(*origin, class))
         })
@@ -79,21 +79,21 @@ impl Load {
     /// Measures the demand on the session in `slot`. That in `source_slot` has the tracks that have just moved to it.
     pub fn measure(
         context: &mut Context,
-        supply: &Supply,
+        inbound_state: &InboundState,
         slot: Slot,
         source_slot: Option<Slot>,
         measurement: &Measurement,
     ) -> Self {
         let mut demands = BTreeMap::<_, [i64; Share::COUNT]>::new();
         for listing_slot in [slot].into_iter().chain(source_slot) {
-            let tracks = supply.fan_in[listing_slot].iter_sampled_tracks();
+            let tracks = inbound_state.fan_in[listing_slot].iter_sampled_tracks();
             let ids = tracks.map(|(inbound, stride)| (inbound.id, stride));
-            for (id, stride) in
-                ids.filter(|(id, _)| listing_slot == slot || supply.fan_in[slot].get_track(*id).is_none())
+            for (id, stride) in ids
+                .filter(|(id, _)| listing_slot == slot || inbound_state.fan_in[slot].get_track(*id).is_none())
             {
                 context.budget.spend(Work::Visit, 1);
-                if let Some(origin) = find_sending_origin(context.now, supply, slot, id, measurement) {
-                    let track = &supply.store[id];
+                if let Some(origin) = find_sending_origin(context.now, inbound_state, slot, id, measurement) {
+                    let track = &inbound_state.store[id];
                     // A rate that is measured behind the bottleneck is too low.
                     let rate =
                         track.rate.to_bytes_per_second() * if track.is_rate_reported() { 4 } else { 5 } / 4;
@@ -102,7 +102,10 @@ impl Load {
             }
         }
         let is_split = |origin: &OriginId| {
-            supply.upstreams.iter_classes().any(|class| supply.demand.is_split(Scope::new(*origin, class)))
+            inbound_state
+                .upstreams
+                .iter_classes()
+                .any(|class| inbound_state.demand.is_split(Scope::new(*origin, class)))
         };
         let split_origins = demands.keys().copied().filter(is_split).collect();
         Self { capacity: measurement.capacity, demands, split_origins, lag: measurement.lag }

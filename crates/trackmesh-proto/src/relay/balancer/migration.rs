@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::capacities::Policy;
-use super::history::Condition;
+use super::history::MigrationReason;
 use super::load::{Load, Moves, TARGET_UTILISATION};
 use crate::budget::Work;
 use crate::context::Context;
@@ -28,7 +28,7 @@ const MIN_SPLIT_PENALTY_LAG: Duration = Duration::from_secs(4);
 #[derive(Debug)]
 pub(super) struct LoadMigration {
     pub source: SessionId,
-    pub condition: Condition,
+    pub condition: MigrationReason,
     pub load: Load,
     /// Whether the bottleneck is the neighbour or its link, so that any other origin would lag too.
     pub affects_all_origins: bool,
@@ -52,10 +52,10 @@ impl Relay {
             return false;
         }
         // During a trial, the neighbour may be about to leave a slow path of its own.
-        if self.balancer.capacities.is_on_trial(node.now(), source) {
+        if self.balancer.capacities.has_recent_migration(node.now(), source) {
             return true;
         }
-        if condition.is_overloaded && self.balancer.survey.has_only_slow_paths(node.now()) {
+        if condition.is_overloaded && self.balancer.probe_batch.has_only_slow_paths(node.now()) {
             // The paths that are not yet feasible would otherwise wait for the trials of all these.
             if let Some(&origin) = migration.load.list_origins().first() {
                 self.search_paths(&mut node.context, origin, migration);
@@ -88,7 +88,8 @@ impl Relay {
         migration: &mut LoadMigration,
         policy: Policy,
     ) -> MoveStatus {
-        let (source, balancer, supply) = (migration.source, &mut self.balancer, self.forwarder.get_supply());
+        let (source, balancer, inbound_state) =
+            (migration.source, &mut self.balancer, self.forwarder.get_inbound_state());
         let get_health = |session: SessionId| sessions[Slot::from(session)].peer_health;
         let rank = get_health(source).full_uplink_rank.map(|rank| f64::from(rank) / 256.0);
         let (mut targets_by_origin, mut full_targets) = (BTreeMap::new(), BTreeMap::new());
@@ -107,10 +108,10 @@ impl Relay {
                             && !get_health(session).is_short_of_cpu
                             && (policy != Policy::Idle || balancer.is_idle(context.now, session))
                     }));
-                targets.sort_by_key(|session| balancer.survey.is_slow(context.now, *session));
+                targets.sort_by_key(|session| balancer.probe_batch.is_slow(context.now, *session));
                 targets
             });
-            let target = balancer.capacities.reserve_rate(context, supply, targets, request, policy);
+            let target = balancer.capacities.reserve_rate(context, inbound_state, targets, request, policy);
             if target.is_none() {
                 full_targets.extend(targets.iter().map(|target| (*target, request.origin)));
             } else if let Some((rank, excess_ratio)) = rank.zip(request.excess_ratio)
@@ -146,7 +147,8 @@ impl Relay {
             && self.balancer.capacities.get_measurement(context.now, target).is_none()
         {
             busy_origins.sort_unstable();
-            let origins = self.forwarder.get_supply().upstreams.list_origins_through(source).into_iter();
+            let origins =
+                self.forwarder.get_inbound_state().upstreams.list_origins_through(source).into_iter();
             for origin in
                 origins.filter(|origin| busy_origins.binary_search(origin).is_err()).take(MAX_IDLE_ORIGINS)
             {

@@ -8,10 +8,10 @@ mod lag_reports;
 mod load;
 mod migration;
 mod paused_paths;
+mod probe_batch;
 mod probes;
 mod reports;
 mod sample;
-mod survey;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,8 +22,8 @@ use self::history::History;
 use self::kept_sources::KeptSources;
 use self::migration::{LoadMigration, PENALTY_DELAY};
 use self::paused_paths::PausedPaths;
+use self::probe_batch::ProbeBatch;
 pub(super) use self::sample::{Measurement, Samples};
-use self::survey::Survey;
 use crate::node::Node;
 use crate::prober::Prober;
 use crate::relay::role::Relay;
@@ -54,7 +54,7 @@ pub(super) struct Balancer {
     uplink_full_until: Timestamp,
     capacities: Capacities,
     paused_paths: PausedPaths,
-    survey: Survey,
+    probe_batch: ProbeBatch,
     /// As of the last heartbeat.
     has_saturated_upstreams: bool,
     rng: fastrand::Rng,
@@ -74,7 +74,7 @@ impl Balancer {
             uplink_full_until,
             capacities,
             paused_paths: PausedPaths::default(),
-            survey: Survey::default(),
+            probe_batch: ProbeBatch::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -85,7 +85,7 @@ impl Balancer {
 
     /// Returns whether `session` has not lagged recently, although it has had the time to.
     fn is_idle(&self, now: Timestamp, session: SessionId) -> bool {
-        !self.capacities.is_on_trial(now, session)
+        !self.capacities.has_recent_migration(now, session)
             && self.histories.get(&session).is_none_or(|history| now >= history.idle_at)
     }
 
@@ -141,8 +141,12 @@ impl Relay {
             self.forwarder.get_samples_mut().remove(slot);
             return self.report_lag(context, slot, &measurement);
         }
-        let mut load =
-            balancer.capacities.measure_load(context, self.forwarder.get_supply(), session, &measurement);
+        let mut load = balancer.capacities.measure_load(
+            context,
+            self.forwarder.get_inbound_state(),
+            session,
+            &measurement,
+        );
         // The rest of the queue of a session that has lost its demand does not show its capacity.
         if load.is_empty() {
             history.end_samples();
@@ -161,7 +165,7 @@ impl Relay {
         }
         self.report_lag(context, slot, &measurement);
         if measurement.has_queue && load.get_spare_rate() < 0 {
-            self.survey_paths(context, session, &load);
+            self.probe_batch_paths(context, session, &load);
         }
         if condition.is_some() || measurement.has_queue {
             self.balancer.capacities.record_measurement(now, session, measurement);

@@ -8,7 +8,7 @@ use super::load::IDLE_TIMEOUT;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::prober::{ProbePath, Prober};
-use crate::relay::supply::Supply;
+use crate::relay::inbound_state::InboundState;
 use crate::slot::Slot;
 use crate::wire::Query;
 use crate::{OriginId, Timestamp};
@@ -30,7 +30,13 @@ struct PausedPath {
 
 impl PausedPaths {
     /// Probes the path from `origin` through the session in `slot`, if that is due.
-    pub fn probe_path(&mut self, context: &mut Context, supply: &Supply, slot: Slot, origin: OriginId) {
+    pub fn probe_path(
+        &mut self,
+        context: &mut Context,
+        inbound_state: &InboundState,
+        slot: Slot,
+        origin: OriginId,
+    ) {
         let now = context.now;
         if self.0.get(&(slot, origin)).is_none_or(|path| now >= path.expires_at) {
             self.0.retain(|_, path| now < path.expires_at);
@@ -41,7 +47,7 @@ impl PausedPaths {
         });
         path.expires_at = now + PATH_TIMEOUT;
         if let Some(prober) = path.prober.as_mut().filter(|prober| prober.is_probe_due(now)) {
-            let demand = measure_demand(context, supply, slot);
+            let demand = measure_demand(context, inbound_state, slot);
             prober.start_growing_probe(context, slot, ProbePath::FromOrigin(origin), demand);
         }
     }
@@ -59,11 +65,11 @@ impl PausedPaths {
 }
 
 /// Returns the bytes per second that the session in `slot` would carry without pauses.
-fn measure_demand(context: &mut Context, supply: &Supply, slot: Slot) -> f64 {
+fn measure_demand(context: &mut Context, inbound_state: &InboundState, slot: Slot) -> f64 {
     let mut demand = 0;
-    for (inbound, stride) in supply.fan_in[slot].iter_sampled_tracks() {
+    for (inbound, stride) in inbound_state.fan_in[slot].iter_sampled_tracks() {
         context.budget.spend(Work::Visit, 1);
-        let track = &supply.store[inbound.id];
+        let track = &inbound_state.store[inbound.id];
         if inbound.routes.has_live_stream()
             && track.log.get_last_write().is_some_and(|time| context.now <= time + IDLE_TIMEOUT)
         {

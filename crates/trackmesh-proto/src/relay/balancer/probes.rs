@@ -2,8 +2,8 @@
 
 use super::health::is_short_of_cpu;
 use super::load::Load;
+use super::probe_batch::FIRST_QUERY_ID;
 use super::sample::MIN_SAMPLED_LAG;
-use super::survey::FIRST_QUERY_ID;
 use crate::context::Context;
 use crate::node::Node;
 use crate::prober::ProbePath;
@@ -37,13 +37,13 @@ impl Relay {
     }
 
     /// Probes the paths that could take `load` from `source`, and that have no measurement.
-    pub(super) fn survey_paths(&mut self, context: &mut Context, source: SessionId, load: &Load) {
+    pub(super) fn probe_batch_paths(&mut self, context: &mut Context, source: SessionId, load: &Load) {
         let balancer = &mut self.balancer;
         if let Some(&origin) = load.list_origins().first() {
             let sessions = Vec::from_iter(self.router.iter_loop_free_sessions(origin).filter(|session| {
                 *session != source && balancer.capacities.get_measurement(context.now, *session).is_none()
             }));
-            balancer.survey.start_probes(
+            balancer.probe_batch.start_probes(
                 context,
                 origin,
                 &sessions,
@@ -55,10 +55,10 @@ impl Relay {
     /// Answers `PROBE` or `UPLINK_PROBE` at the end of its path, or returns the slot to which it goes on. A padded one is
     /// dropped where the path is known to be full. A client's path ends where the relay no longer knows its next hop.
     pub fn route_probe(&self, node: &Node, query: &mut Query, is_from_client: bool) -> Option<Slot> {
-        let (now, supply) = (node.now(), self.forwarder.get_supply());
+        let (now, inbound_state) = (node.now(), self.forwarder.get_inbound_state());
         let (is_padded, next_hop, is_lagging, answer) = match &mut query.body {
             QueryBody::Probe { is_padded } => {
-                let slot = supply.find_upstream_slot(query.scope);
+                let slot = inbound_state.find_upstream_slot(query.scope);
                 let is_lagging = slot.is_some_and(|slot| self.forwarder.get_samples().is_lagging(slot));
                 let may_answer = is_from_client || query.scope == self.origin.into();
                 (
@@ -71,19 +71,19 @@ impl Relay {
             QueryBody::UplinkProbe { route, is_padded } => {
                 let slot = route.pop().and_then(|session| node.find_slot(session));
                 let slot = slot.filter(|slot| node.sessions[*slot].has_relay_peer());
-                let lag =
-                    slot.map(|slot| self.forwarder.get_fan_out()[slot].estimate_lag(now, &supply.store));
+                let lag = slot
+                    .map(|slot| self.forwarder.get_fan_out()[slot].estimate_lag(now, &inbound_state.store));
                 let is_lagging = lag.is_some_and(|lag| Chunk::encode_delay(lag) >= MIN_SAMPLED_LAG);
                 (*is_padded, slot, is_lagging, Some(QueryBody::Padding { is_padded: false }))
             }
             body => unreachable!("{body:?} is not a probe"),
         };
         // Several slow links look like a full uplink, and only a survey finds the healthy one among them.
-        let is_survey = query.query_id >= FIRST_QUERY_ID;
-        let is_uplink_full = now < self.balancer.uplink_full_until && !is_survey;
+        let is_probe_batch = query.query_id >= FIRST_QUERY_ID;
+        let is_uplink_full = now < self.balancer.uplink_full_until && !is_probe_batch;
         if is_short_of_cpu(&node.context)
             || is_padded && (is_lagging || is_uplink_full)
-            || is_survey && is_from_client
+            || is_probe_batch && is_from_client
         {
             return None;
         }
@@ -100,7 +100,7 @@ impl Relay {
         {
             self.balancer.capacities.forget_measurement(session);
         }
-        self.balancer.survey.handle_answer(context, session, answer);
+        self.balancer.probe_batch.handle_answer(context, session, answer);
         if let Some(origin) = self.balancer.paused_paths.handle_answer(context, session.into(), answer) {
             self.forwarder.stop_pause_reports(session.into(), origin);
         }

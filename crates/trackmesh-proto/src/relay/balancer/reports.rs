@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use super::load::{IDLE_TIMEOUT, Load};
 use super::sample::MIN_SAMPLED_LAG;
 use crate::budget::{SLICE_LENGTH, Work};
-use crate::client::{ANY_SOURCE_ID, MIN_OVERLOAD_LAG};
+use crate::client::ANY_SOURCE_ID;
 use crate::context::Context;
 use crate::interest::Availability;
+use crate::local_health::MIN_OVERLOAD_LAG;
 use crate::relay::role::Relay;
 use crate::responder::TrackProvider;
 use crate::routing::Upstream;
@@ -60,11 +61,11 @@ impl Relay {
 
     /// Reports each source in `load` that lags on the session in `slot`.
     pub(super) fn report_overload(&self, context: &mut Context, slot: Slot, load: &Load) {
-        let (supply, mut reports) = (self.forwarder.get_supply(), Reports::default());
-        let (requester, origins) = (&supply.fan_in[slot], BTreeSet::from_iter(load.list_origins()));
+        let (inbound_state, mut reports) = (self.forwarder.get_inbound_state(), Reports::default());
+        let (requester, origins) = (&inbound_state.fan_in[slot], BTreeSet::from_iter(load.list_origins()));
         for (inbound, _) in requester.iter_sampled_tracks() {
             context.budget.spend(Work::Visit, 1);
-            let track = &supply.store[inbound.id];
+            let track = &inbound_state.store[inbound.id];
             if self.balancer.kept_sources.contains(context.now, slot, track.metadata.source.id) {
                 continue;
             }
@@ -96,20 +97,22 @@ impl Relay {
     /// Reports the known tracks within the claims of the origin of `scope`, if its listing has been overdue (E7) for
     /// another pending timeout. The request then waits on a path that is full toward the origin, which no sample shows.
     pub fn report_blocked_request(&self, context: &mut Context, scope: Scope) {
-        let (supply, class, mut reports) =
-            (self.forwarder.get_supply(), scope.get_class(), Reports::default());
+        let (inbound_state, class, mut reports) =
+            (self.forwarder.get_inbound_state(), scope.get_class(), Reports::default());
         let start = context.now.saturating_sub(context.timers.get_pending_timeout());
-        let is_blocked = supply.overdue_scopes.get(&scope).is_some_and(|overdue_at| *overdue_at <= start)
-            && context.local_health.is_healthy_since(start);
+        let is_blocked =
+            inbound_state.overdue_scopes.get(&scope).is_some_and(|overdue_at| *overdue_at <= start)
+                && context.local_health.is_healthy_since(start);
         let origin = scope.get_origin().filter(|_| scope.has_records() && is_blocked);
         let claims = origin.and_then(|origin| self.router.get_claims(origin)).unwrap_or_default();
-        let ids =
-            claims.iter().flat_map(|claim| supply.store.get_index().iter_range(Scope::ANY, claim.to_range()));
+        let ids = claims
+            .iter()
+            .flat_map(|claim| inbound_state.store.get_index().iter_range(Scope::ANY, claim.to_range()));
         for id in ids.take(SLICE_LENGTH) {
             context.budget.spend(Work::Visit, 1);
-            if class.includes(supply.store[id].share) && !supply.store[id].has_end_record() {
+            if class.includes(inbound_state.store[id].share) && !inbound_state.store[id].has_end_record() {
                 let is_supplied =
-                    supply.get_availability(id, Scope::ANY.with_class(class)) >= Availability::Held;
+                    inbound_state.get_availability(id, Scope::ANY.with_class(class)) >= Availability::Held;
                 self.report_track(context, &mut reports, id, scope, is_supplied);
             }
         }
@@ -121,14 +124,14 @@ impl Relay {
     pub fn report_paused_stream(&mut self, context: &mut Context, id: TrackId, scope: Scope) {
         let mut reports = Reports { includes_transit_tracks: true, ..Reports::default() };
         self.report_track(context, &mut reports, id, scope, true);
-        let supply = self.forwarder.get_supply();
-        if let Some((slot, origin)) = supply.upstreams.get_slot(scope).zip(scope.get_origin()) {
-            self.balancer.paused_paths.probe_path(context, supply, slot, origin);
+        let inbound_state = self.forwarder.get_inbound_state();
+        if let Some((slot, origin)) = inbound_state.upstreams.get_slot(scope).zip(scope.get_origin()) {
+            self.balancer.paused_paths.probe_path(context, inbound_state, slot, origin);
         }
     }
 
     pub fn is_upstream_lagging(&self, scope: Scope) -> bool {
-        let slot = self.forwarder.get_supply().find_upstream_slot(scope);
+        let slot = self.forwarder.get_inbound_state().find_upstream_slot(scope);
         slot.is_some_and(|slot| self.forwarder.get_samples().is_lagging(slot))
     }
 
@@ -140,7 +143,7 @@ impl Relay {
         session: SessionId,
         query: &mut Query,
     ) -> Option<Slot> {
-        let (now, scope, supply) = (context.now, query.scope, self.forwarder.get_supply());
+        let (now, scope, inbound_state) = (context.now, query.scope, self.forwarder.get_inbound_state());
         let (QueryBody::Overload { source_id, relay, throughput }, Some(origin)) =
             (&mut query.body, scope.get_origin())
         else {
@@ -148,11 +151,11 @@ impl Relay {
         };
         let source_id = *source_id;
         let slot = match origin == self.origin {
-            true => supply
+            true => inbound_state
                 .fan_in
                 .iter_publishers()
-                .find(|slot| supply.stall_detector.has_source(*slot, source_id)),
-            false => supply.find_upstream_slot(scope),
+                .find(|slot| inbound_state.stall_detector.has_source(*slot, source_id)),
+            false => inbound_state.find_upstream_slot(scope),
         };
         let slot = slot.filter(|slot| !self.balancer.kept_sources.contains(now, *slot, source_id))?;
         *throughput = self.find_upstream_throughput(now, scope).unwrap_or(u64::MAX).min(*throughput);
@@ -175,23 +178,25 @@ impl Relay {
         [upstream, reporter]: [Slot; 2],
         source_id: u64,
     ) -> bool {
-        let (now, supply, fan_out) = (context.now, self.forwarder.get_supply(), self.forwarder.get_fan_out());
-        let ids = supply.fan_in[upstream].iter_sampled_tracks().map(|(inbound, _)| inbound.id);
+        let (now, inbound_state, fan_out) =
+            (context.now, self.forwarder.get_inbound_state(), self.forwarder.get_fan_out());
+        let ids = inbound_state.fan_in[upstream].iter_sampled_tracks().map(|(inbound, _)| inbound.id);
         let readers = (ids.take(MAX_READER_VISITS))
             .inspect(|_| context.budget.spend(Work::Read, 1))
-            .filter(|id| supply.store[*id].metadata.source.id == source_id)
+            .filter(|id| inbound_state.store[*id].metadata.source.id == source_id)
             .flat_map(|id| fan_out.iter_readers(id))
             .take(MAX_READER_VISITS)
             .filter(|(slot, cursor)| *slot != reporter && cursor.routes.has_live_stream());
         let mut visited = BTreeSet::new();
         (readers.filter(|(slot, _)| visited.insert(*slot))).any(|(slot, _)| {
-            Chunk::encode_delay(fan_out[slot].estimate_lag(now, &supply.store)) < MIN_SAMPLED_LAG
+            Chunk::encode_delay(fan_out[slot].estimate_lag(now, &inbound_state.store)) < MIN_SAMPLED_LAG
         })
     }
 
     /// Returns the measured throughput of the upstream of `scope`, in bytes per second.
     fn find_upstream_throughput(&self, now: Timestamp, scope: Scope) -> Option<u64> {
-        let Upstream::Session(session) = self.forwarder.get_supply().upstreams.get_upstream(scope) else {
+        let Upstream::Session(session) = self.forwarder.get_inbound_state().upstreams.get_upstream(scope)
+        else {
             return None;
         };
         Some(self.balancer.capacities.get_measurement(now, session)?.capacity as u64)
@@ -206,8 +211,8 @@ impl Relay {
         scope: Scope,
         is_supplied: bool,
     ) {
-        let supply = self.forwarder.get_supply();
-        let source_id = supply.store[id].metadata.source.id;
+        let inbound_state = self.forwarder.get_inbound_state();
+        let source_id = inbound_state.store[id].metadata.source.id;
         let throughput = self.find_upstream_throughput(context.now, scope).unwrap_or(0);
         let build_message = |scope, source_id| {
             Query::new(0, scope, QueryBody::Overload { source_id, relay: self.origin, throughput }).into()
@@ -216,7 +221,7 @@ impl Relay {
             context.budget.spend(Work::Visit, 1);
             if reports.subscribers.insert((slot, source_id)) {
                 // It probes the path from this origin, and `scope` may only have the backlog of a previous one.
-                let live_route = (supply.iter_selected_routes(id, scope.get_class()))
+                let live_route = (inbound_state.iter_selected_routes(id, scope.get_class()))
                     .filter(|route| route.state == RouteState::Live)
                     .max_by_key(|route| route.scope.get_origin() == scope.get_origin());
                 context.try_send_message(
@@ -232,15 +237,17 @@ impl Relay {
         // No other origin avoids upstreams that are all short of CPU, and forwarding the report would add to their load.
         if reports.sources.insert((scope.get_origin(), source_id))
             && !self.balancer.has_saturated_upstreams
-            && let Some(slot) = supply.find_upstream_slot(scope)
+            && let Some(slot) = inbound_state.find_upstream_slot(scope)
         {
             context.try_send_message(slot, build_message(scope, source_id));
         }
         // Any publisher of that origin may have a standby session here. The full path may delay both its
         // announcements and the report above.
         if reports.origins.insert(scope.get_origin()) {
-            for slot in
-                supply.fan_in.iter_publishers().take(MAX_PUBLISHER_REPORTS - reports.local_publisher_count)
+            for slot in inbound_state
+                .fan_in
+                .iter_publishers()
+                .take(MAX_PUBLISHER_REPORTS - reports.local_publisher_count)
             {
                 reports.local_publisher_count += 1;
                 context.try_send_message(slot, build_message(scope, ANY_SOURCE_ID));
@@ -250,11 +257,11 @@ impl Relay {
 
     /// Iterates over the clients that read the records of track `id`. A denied track has none (D14).
     fn iter_subscribers(&self, id: TrackId) -> impl Iterator<Item = Slot> {
-        let (supply, fan_out) = (self.forwarder.get_supply(), self.forwarder.get_fan_out());
-        let classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
+        let (inbound_state, fan_out) = (self.forwarder.get_inbound_state(), self.forwarder.get_fan_out());
+        let classes = inbound_state.upstreams.iter_classes().filter(|class| class.has_records());
         classes
             .flat_map(move |class| {
-                fan_out.iter_covering_slots(Scope::ANY.with_class(class), &supply.store[id].path)
+                fan_out.iter_covering_slots(Scope::ANY.with_class(class), &inbound_state.store[id].path)
             })
             .filter(move |slot| fan_out[*slot].find_cursor(id).is_some())
     }

@@ -6,8 +6,8 @@ use super::{ClientDemand, Expansion, has_capacity};
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::relay::demand::Change;
+use crate::relay::inbound_state::InboundState;
 use crate::relay::scans::Scan;
-use crate::relay::supply::Supply;
 use crate::{Path, Prefix, PrefixSet, Scope};
 
 #[derive(Debug)]
@@ -63,14 +63,15 @@ impl ClientDemand {
     pub fn expand_claims(
         &mut self,
         context: &mut Context,
-        supply: &mut Supply,
+        inbound_state: &mut InboundState,
         scope: Scope,
         mut handle_added: impl FnMut(&Prefix),
     ) -> Expansion {
         let Some(update) = self.claim_updates.get_mut(&scope) else { return Expansion::Finished };
         while context.budget.has_capacity() {
             context.budget.spend(Work::Visit, 1);
-            if update.change_count >= SLICE_LENGTH && supply.is_upstream_congested(scope, Change::Add) {
+            if update.change_count >= SLICE_LENGTH && inbound_state.is_upstream_congested(scope, Change::Add)
+            {
                 return Expansion::Congested;
             }
             let (paths, prefix) = if let Some(paths) = update.priority_paths.last_mut() {
@@ -87,7 +88,8 @@ impl ClientDemand {
                     continue;
                 };
                 (paths, prefix.clone())
-            } else if let Some(prefix) = supply.demand.get(scope).iter_range(&update.unverified_paths).next()
+            } else if let Some(prefix) =
+                inbound_state.demand.get(scope).iter_range(&update.unverified_paths).next()
             {
                 (&mut update.unverified_paths, prefix.clone())
             } else {
@@ -97,7 +99,7 @@ impl ClientDemand {
             if let Some(entry) = self.prefixes.get_mut(&prefix) {
                 let change =
                     match (entry.scopes.binary_search(&scope), update.claims.find_overlapping(&prefix)) {
-                        (Err(_), Some(_)) if !has_capacity(context, supply, 1, false) => {
+                        (Err(_), Some(_)) if !has_capacity(context, inbound_state, 1, false) => {
                             return Expansion::Full;
                         }
                         (Err(index), Some(_)) => {
@@ -113,10 +115,16 @@ impl ClientDemand {
                     };
                 if let Some(change) = change {
                     update.change_count += 1;
-                    supply.change_demand(context, scope, &prefix, change);
+                    inbound_state.change_demand(context, scope, &prefix, change);
                 }
                 if change == Some(Change::Remove) {
-                    supply.scans.start(context, &supply.store, Scan::Refresh, scope, prefix.to_range());
+                    inbound_state.scans.start(
+                        context,
+                        &inbound_state.store,
+                        Scan::Refresh,
+                        scope,
+                        prefix.to_range(),
+                    );
                 }
             }
             paths.start = prefix.to_exact_range().end;

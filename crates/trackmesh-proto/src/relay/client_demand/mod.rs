@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use self::claims::ClaimUpdate;
 use self::queue::ChangeQueue;
 use super::demand::Change;
-use super::supply::Supply;
+use super::inbound_state::InboundState;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::routing::Router;
@@ -60,8 +60,8 @@ impl ClientDemand {
         self.prefixes.get(prefix).map_or(&[], |entry| &entry.scopes)
     }
 
-    pub fn push_change(&mut self, supply: &Supply, slot: Slot, prefix: Prefix, change: Change) {
-        let has_tracks = removes_tracks(supply, &prefix, change);
+    pub fn push_change(&mut self, inbound_state: &InboundState, slot: Slot, prefix: Prefix, change: Change) {
+        let has_tracks = removes_tracks(inbound_state, &prefix, change);
         self.queues.entry(slot).or_default().push(prefix, change, has_tracks);
     }
 
@@ -82,7 +82,7 @@ impl ClientDemand {
     pub fn expand_changes(
         &mut self,
         context: &mut Context,
-        supply: &mut Supply,
+        inbound_state: &mut InboundState,
         router: &Router,
         (slot, class): (Slot, InterestClass),
         mut handle_added: impl FnMut(Prefix),
@@ -97,7 +97,7 @@ impl ClientDemand {
                 (Change::Add, 0) => router
                     .find_origins(&prefix)
                     .into_iter()
-                    .filter(|origin| *origin != supply.local_origin)
+                    .filter(|origin| *origin != inbound_state.local_origin)
                     .map(|origin| Scope::new(origin, class))
                     .collect(),
                 (Change::Remove, 1) => self.prefixes[&prefix].scopes.clone(),
@@ -105,17 +105,17 @@ impl ClientDemand {
             };
             context.budget.spend(Work::Change, 1);
             if queue.is_paced(context.now)
-                && scopes.iter().any(|scope| supply.is_upstream_congested(*scope, change))
-                && !removes_tracks(supply, &prefix, change)
+                && scopes.iter().any(|scope| inbound_state.is_upstream_congested(*scope, change))
+                && !removes_tracks(inbound_state, &prefix, change)
             {
                 return Expansion::Congested;
             }
             let is_small = queue.count_prefixes() <= SLICE_LENGTH;
-            if change == Change::Add && !has_capacity(context, supply, scopes.len(), is_small) {
+            if change == Change::Add && !has_capacity(context, inbound_state, scopes.len(), is_small) {
                 return Expansion::Full;
             }
             queue.remove(context.now, &prefix, change, scopes.len());
-            scopes.iter().for_each(|scope| supply.change_demand(context, *scope, &prefix, change));
+            scopes.iter().for_each(|scope| inbound_state.change_demand(context, *scope, &prefix, change));
             match (change, client_count) {
                 (Change::Add, 0) => {
                     _ = self.prefixes.insert(prefix.clone(), ClientPrefix { client_count: 1, scopes })
@@ -141,14 +141,19 @@ impl ClientDemand {
 }
 
 /// Returns whether `change` removes a `prefix` that has tracks. It then waits for no upstream (P3).
-fn removes_tracks(supply: &Supply, prefix: &Prefix, change: Change) -> bool {
-    change == Change::Remove && supply.store.get_index().has_tracks(Scope::ANY, &prefix.to_range())
+fn removes_tracks(inbound_state: &InboundState, prefix: &Prefix, change: Change) -> bool {
+    change == Change::Remove && inbound_state.store.get_index().has_tracks(Scope::ANY, &prefix.to_range())
 }
 
 /// Returns whether the demand may grow by `entry_count`. The margin is for removals that are still unsent. A client
 /// with few prefixes may use half of it, so that clients with many do not exclude it.
-fn has_capacity(context: &Context, supply: &Supply, entry_count: usize, is_small_client: bool) -> bool {
+fn has_capacity(
+    context: &Context,
+    inbound_state: &InboundState,
+    entry_count: usize,
+    is_small_client: bool,
+) -> bool {
     let max_entries = context.limits.max_relay_entries;
     let margin = max_entries / if is_small_client { 256 } else { 128 };
-    entry_count == 0 || supply.demand.len() + entry_count <= max_entries - margin
+    entry_count == 0 || inbound_state.demand.len() + entry_count <= max_entries - margin
 }

@@ -19,14 +19,16 @@ impl Forwarder {
     ) -> Result<(), CloseReason> {
         match message {
             TrackMessage::Fetch(_) => {
-                self.supply.local_tracks.serve_until(context.now + context.timers.grace_period)
+                self.inbound_state.local_tracks.serve_until(context.now + context.timers.grace_period)
             }
-            TrackMessage::Edit { is_last: true, .. } if self.supply.fan_in[slot].has_edits_in_flight() => {
+            TrackMessage::Edit { is_last: true, .. }
+                if self.inbound_state.fan_in[slot].has_edits_in_flight() =>
+            {
                 self.fan_out[slot].count_crossing_edit()
             }
             _ => {}
         }
-        let result = self.fan_out[slot].handle_message(context, &self.supply.store, message);
+        let result = self.fan_out[slot].handle_message(context, &self.inbound_state.store, message);
         self.handle_responder_events(context, slot);
         result
     }
@@ -47,7 +49,7 @@ impl Forwarder {
         context: &mut Context,
         slot: Slot,
     ) -> Result<(), CloseReason> {
-        self.fan_out[slot].resume_input(context, &self.supply.store)?;
+        self.fan_out[slot].resume_input(context, &self.inbound_state.store)?;
         self.handle_responder_events(context, slot);
         Ok(())
     }
@@ -61,7 +63,7 @@ impl Forwarder {
         batch: &mut Batch<'_>,
         route_changes: RouteChanges,
     ) -> bool {
-        let has_more = self.fan_out[slot].poll_transmit(context, &self.supply, batch, route_changes);
+        let has_more = self.fan_out[slot].poll_transmit(context, &self.inbound_state, batch, route_changes);
         self.handle_responder_events(context, slot);
         has_more
     }
@@ -124,14 +126,14 @@ impl Forwarder {
         self.add_class(context, class);
         let Some(origin) = key.scope.get_origin() else {
             return self.client_demands.entry(class).or_default().push_change(
-                &self.supply,
+                &self.inbound_state,
                 key.slot,
                 key.prefix,
                 change,
             );
         };
-        if origin != self.supply.local_origin {
-            self.supply.change_demand(context, key.scope, &key.prefix, change);
+        if origin != self.inbound_state.local_origin {
+            self.inbound_state.change_demand(context, key.scope, &key.prefix, change);
         }
         if change == Change::Add {
             self.examine_listing(context, key);

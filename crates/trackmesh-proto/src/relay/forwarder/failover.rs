@@ -7,8 +7,8 @@ use crate::Scope;
 use crate::context::Context;
 use crate::relay::forwarder::Forwarder;
 use crate::relay::forwarder::ForwarderEvent;
+use crate::relay::inbound_state::InboundState;
 use crate::relay::scans::Scan;
-use crate::relay::supply::Supply;
 use crate::relay::upstream::UpstreamEvent;
 use crate::requester::Requester;
 use crate::routing::Router;
@@ -40,13 +40,13 @@ impl Forwarder {
         has_new_claims: bool,
     ) {
         if has_new_claims {
-            self.shared_claims.update_origin(context, router, &self.supply.store, origin);
+            self.shared_claims.update_origin(context, router, &self.inbound_state.store, origin);
         }
-        self.supply.upstreams.set_next_hop(context, origin, router.get_upstream(origin));
-        for class in self.supply.upstreams.iter_classes() {
+        self.inbound_state.upstreams.set_next_hop(context, origin, router.get_upstream(origin));
+        for class in self.inbound_state.upstreams.iter_classes() {
             let target = self.select_upstream(router, origin, class);
-            let (scope, Supply { demand, upstreams, fan_in, .. }) =
-                (Scope::new(origin, class), &mut self.supply);
+            let (scope, InboundState { demand, upstreams, fan_in, .. }) =
+                (Scope::new(origin, class), &mut self.inbound_state);
             match (upstreams.get_upstream(scope), target) {
                 (Upstream::Session(old), target @ Upstream::Session(new))
                     if old != new
@@ -76,7 +76,7 @@ impl Forwarder {
             if has_new_claims
                 && class.has_records()
                 && !self.shared_claims.get_paths(context.now, scope).is_empty()
-                && !self.supply.has_listed_demand(context, scope)
+                && !self.inbound_state.has_listed_demand(context, scope)
             {
                 self.await_listing(context, scope);
             }
@@ -85,11 +85,11 @@ impl Forwarder {
     }
 
     pub(super) fn handle_upstream_events(&mut self, context: &mut Context) {
-        while let Some(event) = self.supply.upstreams.poll_event() {
+        while let Some(event) = self.inbound_state.upstreams.poll_event() {
             match event {
                 UpstreamEvent::Changed(scope) => {
                     self.progress_times.remove(&scope);
-                    let has_demand = self.supply.demand.get(scope).len() > 0;
+                    let has_demand = self.inbound_state.demand.get(scope).len() > 0;
                     if has_demand || scope.get_class() == InterestClass::ALL_RECORDS {
                         self.start_scan(context, Scan::Refresh, scope, Prefix::root().to_range());
                     }
@@ -120,10 +120,10 @@ impl Forwarder {
     /// pending timeout. It records the former.
     fn poll_listing_progress(&mut self, context: &Context, scope: Scope) -> bool {
         if self
-            .supply
+            .inbound_state
             .upstreams
             .get_slot(scope)
-            .is_some_and(|slot| self.supply.fan_in[slot].has_cursor_backlog())
+            .is_some_and(|slot| self.inbound_state.fan_in[slot].has_cursor_backlog())
         {
             self.progress_times.insert(scope, context.now);
         }
@@ -133,18 +133,18 @@ impl Forwarder {
 
     /// Returns whether the previous upstream in `old_slot` has many routes, and their new listing advances.
     pub(super) fn poll_move_progress(&mut self, context: &Context, scope: Scope, old_slot: Slot) -> bool {
-        self.supply.fan_in[old_slot].get_state().count_routes() >= MIN_LARGE_LISTING_ROUTES
+        self.inbound_state.fan_in[old_slot].get_state().count_routes() >= MIN_LARGE_LISTING_ROUTES
             && self.poll_listing_progress(context, scope)
     }
 
     /// Handles [`Timer::Failover`].
     pub fn check_failover(&mut self, context: &mut Context, scope: Scope) {
-        if self.supply.has_listed_demand(context, scope) {
+        if self.inbound_state.has_listed_demand(context, scope) {
             return self.finish_failover(context, scope);
         }
         // An overdue routes-only listing withdraws its pending routes, which a watcher takes for ended tracks.
         if (scope.has_records() || !self.poll_listing_progress(context, scope))
-            && let Entry::Vacant(entry) = self.supply.overdue_scopes.entry(scope)
+            && let Entry::Vacant(entry) = self.inbound_state.overdue_scopes.entry(scope)
         {
             entry.insert(context.now);
             self.start_scan(context, Scan::RefreshUnlisted, scope, Prefix::root().to_range());
@@ -154,23 +154,26 @@ impl Forwarder {
 
     pub(super) fn finish_failover(&mut self, context: &mut Context, scope: Scope) {
         context.timer_table.stop(Timer::Failover(scope));
-        if let Some((since, origin)) = self.supply.overdue_scopes.remove(&scope).zip(scope.get_origin()) {
+        if let Some((since, origin)) =
+            self.inbound_state.overdue_scopes.remove(&scope).zip(scope.get_origin())
+        {
             self.events.push_back(ForwarderEvent::ListingDelayed(origin, context.now.duration_since(since)));
         }
     }
 
     /// Routes from a silent publisher are stalled, and those from a silent previous upstream are not selected.
     pub fn set_usable(&mut self, context: &mut Context, slot: Slot, is_usable: bool) {
-        self.supply.fan_in.set_usable(slot, is_usable);
+        self.inbound_state.fan_in.set_usable(slot, is_usable);
         self.refresh_session_routes(context, slot);
         self.refresh_local_paths(
             context,
-            self.supply.fan_in.is_publisher(slot).then(|| Prefix::root().to_range()),
+            self.inbound_state.fan_in.is_publisher(slot).then(|| Prefix::root().to_range()),
         );
     }
 
     pub(super) fn refresh_session_routes(&mut self, context: &mut Context, slot: Slot) {
-        let scopes = self.supply.fan_in[slot].get_state().get_interest().iter().map(|(scope, _)| scope);
+        let scopes =
+            self.inbound_state.fan_in[slot].get_state().get_interest().iter().map(|(scope, _)| scope);
         for scope in Vec::from_iter(scopes.filter(|scope| scope.get_origin().is_some())) {
             self.start_scan(context, Scan::Refresh, scope, Prefix::root().to_range());
         }
@@ -178,8 +181,8 @@ impl Forwarder {
 
     /// Finishes the handover of `scope` if the marker that stops its old upstream has arrived.
     pub(super) fn advance_handover(&mut self, context: &mut Context, scope: Scope) {
-        let stopped_slot = self.supply.upstreams.get_stopped_slot(scope);
-        if stopped_slot.is_some_and(|slot| !self.supply.fan_in[slot].awaits_marker(scope)) {
+        let stopped_slot = self.inbound_state.upstreams.get_stopped_slot(scope);
+        if stopped_slot.is_some_and(|slot| !self.inbound_state.fan_in[slot].awaits_marker(scope)) {
             self.finish_handover(context, scope);
         }
     }

@@ -26,14 +26,14 @@ impl Forwarder {
     /// Applies a client's queued changes to the demand.
     #[inline]
     pub fn expand_changes(&mut self, context: &mut Context, router: &Router, slot: Slot) {
-        for class in self.supply.upstreams.iter_classes() {
+        for class in self.inbound_state.upstreams.iter_classes() {
             let Some(demand) = self.client_demands.get_mut(&class).filter(|demand| demand.has_changes(slot))
             else {
                 continue;
             };
             let mut added = Vec::new();
             let expansion =
-                demand.expand_changes(context, &mut self.supply, router, (slot, class), |prefix| {
+                demand.expand_changes(context, &mut self.inbound_state, router, (slot, class), |prefix| {
                     added.push(prefix)
                 });
             for prefix in added {
@@ -53,11 +53,11 @@ impl Forwarder {
         let (demand, mut ancestor) =
             (self.client_demands.entry(scope.get_class()).or_default(), None::<Prefix>);
         let claims = demand.get_updated_claims(scope).filter(|_| scope.has_records()).cloned();
-        let expansion = demand.expand_claims(context, &mut self.supply, scope, |prefix| {
+        let expansion = demand.expand_claims(context, &mut self.inbound_state, scope, |prefix| {
             ancestor = Some(prefix.find_common_ancestor(ancestor.as_ref().unwrap_or(prefix)));
         });
         if let Some(claims) = claims.filter(|_| ancestor.is_some()) {
-            self.supply
+            self.inbound_state
                 .new_claims
                 .entry(scope)
                 .or_insert(NewClaims { claims: PrefixSet::default(), received_at: context.now })
@@ -79,8 +79,8 @@ impl Forwarder {
 
     /// Handles [`Timer::NewClaims`].
     pub fn expire_new_claims(&mut self, context: &mut Context) {
-        self.supply.expire_new_claims(context);
-        if !self.supply.new_claims.is_empty() {
+        self.inbound_state.expire_new_claims(context);
+        if !self.inbound_state.new_claims.is_empty() {
             context.start_timer(Timer::NewClaims, NEW_CLAIMS_INTERVAL);
         }
         self.retry_deferred_announcements(context);
@@ -89,7 +89,7 @@ impl Forwarder {
     fn retry_deferred_announcements(&mut self, context: &mut Context) {
         let slots = self.fan_out.iter_slots().filter(|slot| self.fan_out[*slot].has_deferred_announcements());
         for slot in Vec::from_iter(slots.filter(|slot| !self.is_closing(*slot))) {
-            self.fan_out[slot].retry_deferred_announcements(context, &self.supply.store);
+            self.fan_out[slot].retry_deferred_announcements(context, &self.inbound_state.store);
         }
     }
 
@@ -130,7 +130,7 @@ impl Forwarder {
     /// Lets clients' listings finish, because the relay has started (L3).
     pub fn enable_client_listings(&mut self, context: &mut Context) {
         self.listing_waits.finish_start();
-        self.release_listings(context, self.supply.local_origin.into(), &Prefix::root());
+        self.release_listings(context, self.inbound_state.local_origin.into(), &Prefix::root());
     }
 
     /// Sets whether listings wait for track `id`, whose `path` may already have left the store.
@@ -138,13 +138,13 @@ impl Forwarder {
         if is_awaited {
             self.awaited_lifts.insert((path, id));
         } else if self.awaited_lifts.remove(&(path, id)) && self.awaited_lifts.is_empty() {
-            self.release_listings(context, self.supply.local_origin.into(), &Prefix::root());
+            self.release_listings(context, self.inbound_state.local_origin.into(), &Prefix::root());
         }
     }
 
     /// Examines the listings within `prefix` that wait for `origin`.
     pub(super) fn release_listings(&mut self, context: &mut Context, scope: Scope, prefix: &Prefix) {
-        if scope.iter_enclosing().any(|scope| self.supply.new_claims.contains_key(&scope)) {
+        if scope.iter_enclosing().any(|scope| self.inbound_state.new_claims.contains_key(&scope)) {
             self.retry_deferred_announcements(context);
         }
         if scope.iter_enclosing().filter(|scope| self.listing_waits.release(*scope, prefix)).count() > 0 {
@@ -177,18 +177,19 @@ impl Forwarder {
         // Edits leave in ascending order of scope, so the last scope tends to answer last.
         let unsynced_scope = scopes.iter().copied().rfind(|scope| {
             context.budget.spend(Work::Visit, 1);
-            !self.supply.is_synced(*scope, &key.prefix)
+            !self.inbound_state.is_synced(*scope, &key.prefix)
         });
         context.budget.spend(Work::Visit, 1);
         let awaited_scope = unsynced_scope.or_else(|| match client_demand? {
             _ if key.slot != Slot::LOCAL && self.listing_waits.is_starting() => {
-                Some(self.supply.local_origin.into())
+                Some(self.inbound_state.local_origin.into())
             }
             demand => demand.find_unexpanded_scope(context, &key.prefix),
         });
         let awaited_scope = awaited_scope.or_else(|| {
             let (path, _) = self.awaited_lifts.range((key.prefix.clone(), TrackId::default())..).next()?;
-            (key.scope.has_records() && key.prefix.contains(path)).then(|| self.supply.local_origin.into())
+            (key.scope.has_records() && key.prefix.contains(path))
+                .then(|| self.inbound_state.local_origin.into())
         });
         match awaited_scope {
             Some(scope) => self.listing_waits.insert(key, scope),

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! edits   Responder -> FanOut -> ClientDemand -> Demand -> UpstreamSelector -> Requester
-//! routes  Requester -> TrackStore, FanIn -> Supply -> FanOut -> Responder
+//! routes  Requester -> TrackStore, FanIn -> InboundState -> FanOut -> Responder
 //! ```
 
 mod close;
@@ -28,11 +28,11 @@ use std::time::Duration;
 
 use super::client_demand::ClientDemand;
 use super::fan_out::FanOut;
+use super::inbound_state::InboundState;
 use super::listing_waits::ListingWaits;
 use super::local_tracks::LocalState;
 use super::quotas::Quotas;
 use super::shared_claims::SharedClaims;
-use super::supply::Supply;
 use super::upstream::{Pauses, UpstreamSelector};
 use crate::budget::Work;
 use crate::cache::MAX_SEGMENT_BYTES;
@@ -47,7 +47,7 @@ use crate::wire::TrackMessage;
 use crate::{CloseReason, OriginId, PrefixSet, Scope, Timestamp};
 
 pub(super) struct Forwarder {
-    supply: Supply,
+    inbound_state: InboundState,
     fan_out: FanOut,
     client_demands: BTreeMap<InterestClass, ClientDemand>,
     /// The unknown parameters of the edit that added each prefix of a peer.
@@ -102,7 +102,7 @@ impl Forwarder {
             (TrackStore::new(context, MAX_SEGMENT_BYTES), UpstreamSelector::new(local_origin));
         let (fan_in, demand, local_tracks, scans, stall_detector, is_held, overdue_scopes) =
             Default::default();
-        let supply = Supply {
+        let inbound_state = InboundState {
             local_origin,
             store,
             fan_in,
@@ -127,7 +127,7 @@ impl Forwarder {
             samples: Samples::default(),
             chunk_buffer: Vec::new(),
             assignments: BTreeMap::new(),
-            supply,
+            inbound_state,
             fan_out,
             client_demands,
             edit_parameters,
@@ -141,7 +141,7 @@ impl Forwarder {
 
     /// Iterates over the clients that want the records of `path`.
     pub fn iter_subscribers<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = Slot> + 'a {
-        let classes = self.supply.upstreams.iter_classes().filter(|class| class.has_records());
+        let classes = self.inbound_state.upstreams.iter_classes().filter(|class| class.has_records());
         classes
             .flat_map(|class| self.fan_out.iter_covering_slots(Scope::ANY.with_class(class), path))
             .filter(|slot| !self.fan_out[*slot].is_denied(Scope::ANY, path))
@@ -149,21 +149,22 @@ impl Forwarder {
 
     /// Handles `DENY`.
     pub fn observe_denial(&mut self, path: &Path, epoch: crate::Epoch, is_denied: bool) {
-        self.supply.store.observe_denial(path, epoch, is_denied);
+        self.inbound_state.store.observe_denial(path, epoch, is_denied);
     }
 
     pub fn observe_position(&mut self, path: &crate::Path, epoch: crate::Epoch, seq: crate::Seq) {
-        self.supply.store.observe_position(path, epoch, seq);
+        self.inbound_state.store.observe_position(path, epoch, seq);
     }
 
     /// Follows the end of a denial of track `id`.
     pub fn withhold_groups(&mut self, id: TrackId, first_allowed: crate::wire::JoinPoint) {
-        self.supply.store.withhold_groups(id, first_allowed, self.supply.is_local(id));
+        self.inbound_state.store.withhold_groups(id, first_allowed, self.inbound_state.is_local(id));
     }
 
     /// Sets whether all of track `id` stays withheld, because its first allowed group is unknown.
     pub fn set_lift_pending(&mut self, context: &mut Context, id: TrackId, is_pending: bool) {
-        if self.supply.store.set_lift_pending(id, is_pending.then(|| self.supply.is_local(id))) && !is_pending
+        if self.inbound_state.store.set_lift_pending(id, is_pending.then(|| self.inbound_state.is_local(id)))
+            && !is_pending
         {
             self.refresh_track(context, id);
         }
@@ -171,15 +172,15 @@ impl Forwarder {
 
     /// Limits the prefixes that are requested on a session (E10).
     pub fn set_max_prefixes(&mut self, slot: Slot, max_prefixes: usize) {
-        self.supply.upstreams.set_max_prefixes(slot, max_prefixes);
+        self.inbound_state.upstreams.set_max_prefixes(slot, max_prefixes);
     }
 
-    pub fn get_supply(&self) -> &Supply {
-        &self.supply
+    pub fn get_inbound_state(&self) -> &InboundState {
+        &self.inbound_state
     }
 
-    pub fn get_supply_mut(&mut self) -> &mut Supply {
-        &mut self.supply
+    pub fn get_supply_mut(&mut self) -> &mut InboundState {
+        &mut self.inbound_state
     }
 
     pub fn get_samples(&self) -> &Samples {
@@ -191,7 +192,7 @@ impl Forwarder {
     }
 
     pub fn finish_sample(&mut self, now: Timestamp, slot: Slot) -> Option<Measurement> {
-        self.samples.finish_sample(now, slot, &self.supply.fan_in[slot])
+        self.samples.finish_sample(now, slot, &self.inbound_state.fan_in[slot])
     }
 
     pub fn get_fan_out(&self) -> &FanOut {
@@ -199,7 +200,7 @@ impl Forwarder {
     }
 
     pub fn get_requester_mut(&mut self, slot: Slot) -> &mut Requester {
-        &mut self.supply.fan_in[slot]
+        &mut self.inbound_state.fan_in[slot]
     }
 
     pub fn get_responder_mut(&mut self, slot: Slot) -> &mut Responder {
@@ -213,14 +214,14 @@ impl Forwarder {
 
     /// Creates the requester and responder of a new session, with policies that permit nothing.
     pub fn open_session(&mut self, slot: Slot) {
-        self.supply.fan_in.open_session(slot);
+        self.inbound_state.fan_in.open_session(slot);
         self.fan_out.open_session(slot);
-        self.supply.upstreams.open_session(slot);
+        self.inbound_state.upstreams.open_session(slot);
     }
 
     /// Marks a session as a publisher's, whose routes belong to the local origin.
     pub fn set_publisher(&mut self, slot: Slot, publish_grant: &PrefixSet, name: &str) {
-        self.supply.fan_in.set_publisher(slot);
+        self.inbound_state.fan_in.set_publisher(slot);
         self.quotas.set_publisher(slot, publish_grant, name);
     }
 
@@ -228,7 +229,7 @@ impl Forwarder {
     #[inline]
     pub fn advance_cuts(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
         self.advance_outbound_cut(context, slot)?;
-        self.supply.fan_in[slot]
+        self.inbound_state.fan_in[slot]
             .get_cut_scope()
             .map_or(Ok(()), |scope| self.advance_inbound_cut(context, slot, scope))
     }
@@ -247,23 +248,23 @@ impl Forwarder {
     }
 
     pub fn enforce_cache_limit(&mut self, context: &mut Context) {
-        self.supply.store.enforce_cache_limit(context, &self.fan_out);
+        self.inbound_state.store.enforce_cache_limit(context, &self.fan_out);
     }
 
     fn set_local_state(&mut self, context: &mut Context, id: TrackId, state: LocalState) {
-        self.supply.local_tracks.set_state(context, id, state);
-        self.supply.store.cancel_expiry(id);
+        self.inbound_state.local_tracks.set_state(context, id, state);
+        self.inbound_state.store.cancel_expiry(id);
         self.refresh_track(context, id);
     }
 
     /// Schedules the announcements, withdrawals and fetches that a change of availability requires.
     fn refresh_track(&mut self, context: &mut Context, id: TrackId) {
         context.budget.spend(Work::Change, 1);
-        let track = &self.supply.store[id];
-        for class in self.supply.upstreams.iter_classes().filter(|class| class.includes(track.share)) {
+        let track = &self.inbound_state.store[id];
+        for class in self.inbound_state.upstreams.iter_classes().filter(|class| class.includes(track.share)) {
             let mut best = Availability::Gone;
             for scope in track.origins.iter().map(|origin| Scope::new(*origin, class)) {
-                let availability = self.supply.get_availability(id, scope);
+                let availability = self.inbound_state.get_availability(id, scope);
                 best = best.max(availability);
                 self.fan_out.schedule_route_changes(context, id, track, scope, availability);
             }
@@ -271,7 +272,7 @@ impl Forwarder {
         }
         self.fan_out.wake_cursors(context, id, track);
         if track.origins.len() > 1 {
-            self.pauses.skip_cached_records(context, &self.supply, id);
+            self.pauses.skip_cached_records(context, &self.inbound_state, id);
         }
         self.update_pauses(context, id);
         self.events.push_back(ForwarderEvent::TrackChanged(id));

@@ -23,7 +23,7 @@ impl Forwarder {
         let Some(origin) = self.find_supplied_origin(slot, overdue.scope) else { return };
         context.budget.spend(Work::Visit, overdue.tracks.len());
         for (alias, delay) in overdue.tracks {
-            let requester = &self.supply.fan_in[slot];
+            let requester = &self.inbound_state.fan_in[slot];
             if let Ok((id, _)) = requester.resolve_alias(alias) {
                 self.report_overdue(context, id, origin, delay.saturating_add(requester.get_link_delay()));
             }
@@ -34,11 +34,12 @@ impl Forwarder {
     pub(super) fn report_lagging_suppliers(&mut self, context: &mut Context, id: TrackId) {
         let mut origin_delays = SmallVec::<[_; 2]>::new();
         // The chunks that still arrive show the lag for the readers that need later records.
-        let queue_delay = self.supply.store[id].queue_delay;
+        let queue_delay = self.inbound_state.store[id].queue_delay;
         let chunk_delay = if queue_delay == 0 || self.is_silent(context, id) { 0 } else { queue_delay };
-        for (slot, inbound) in self.supply.fan_in.iter_suppliers(id) {
-            let delay = chunk_delay.max(self.supply.fan_in[slot].get_link_delay());
-            let is_added = Chunk::decode_delay(self.supply.fan_in[slot].get_chunk_delay()) >= MIN_LINK_DELAY;
+        for (slot, inbound) in self.inbound_state.fan_in.iter_suppliers(id) {
+            let delay = chunk_delay.max(self.inbound_state.fan_in[slot].get_link_delay());
+            let is_added =
+                Chunk::decode_delay(self.inbound_state.fan_in[slot].get_chunk_delay()) >= MIN_LINK_DELAY;
             if Chunk::decode_delay(delay) >= if is_added { MIN_ADDED_DELAY } else { MIN_LINK_DELAY } {
                 let scopes = inbound.routes.iter_live_scopes();
                 let origins = scopes.filter_map(|scope| self.find_supplied_origin(slot, scope));
@@ -53,16 +54,22 @@ impl Forwarder {
     /// Starts an `OVERDUE` if track `id` has had only pending routes (E7) in two consecutive sweeps. The edit that
     /// requests it may wait in a queue toward the origin, which no inbound delay shows.
     pub(super) fn report_pending_track(&mut self, context: &mut Context, id: TrackId) {
-        let (supply, track) = (&self.supply, &self.supply.store[id]);
+        let (inbound_state, track) = (&self.inbound_state, &self.inbound_state.store[id]);
         let iter_classes = || {
-            supply.upstreams.iter_classes().filter(|class| class.has_records() && class.includes(track.share))
+            inbound_state
+                .upstreams
+                .iter_classes()
+                .filter(|class| class.has_records() && class.includes(track.share))
         };
         let is_pending = self.fan_out.iter_readers(id).next().is_some()
             && iter_classes().all(|class| {
-                supply.iter_selected_routes(id, class).all(|route| route.state == RouteState::Detached)
+                inbound_state.iter_selected_routes(id, class).all(|route| route.state == RouteState::Detached)
             })
             && iter_classes().any(|class| {
-                track.origins.iter().any(|origin| supply.is_route_pending(id, Scope::new(*origin, class)))
+                track
+                    .origins
+                    .iter()
+                    .any(|origin| inbound_state.is_route_pending(id, Scope::new(*origin, class)))
             });
         // In a series of failovers, a route may be listed at every other sweep without any record.
         let has_overdue_scope = || {
@@ -70,7 +77,7 @@ impl Forwarder {
                 track
                     .origins
                     .iter()
-                    .any(|origin| supply.overdue_scopes.contains_key(&Scope::new(*origin, class)))
+                    .any(|origin| inbound_state.overdue_scopes.contains_key(&Scope::new(*origin, class)))
             })
         };
         if !is_pending {
@@ -89,7 +96,7 @@ impl Forwarder {
     }
 
     fn is_silent(&self, context: &Context, id: TrackId) -> bool {
-        let last_write = self.supply.store[id].log.get_last_write();
+        let last_write = self.inbound_state.store[id].log.get_last_write();
         last_write.is_none_or(|time| context.now >= time + context.timers.get_pending_timeout())
     }
 
@@ -97,8 +104,8 @@ impl Forwarder {
     /// upstreams (R8), those form no cycle.
     fn find_supplied_origin(&self, slot: Slot, scope: Scope) -> Option<OriginId> {
         match scope.get_origin() {
-            None => self.supply.fan_in.is_publisher(slot).then_some(self.supply.local_origin),
-            Some(origin) => (self.supply.upstreams.get_slot(scope) == Some(slot)).then_some(origin),
+            None => self.inbound_state.fan_in.is_publisher(slot).then_some(self.inbound_state.local_origin),
+            Some(origin) => (self.inbound_state.upstreams.get_slot(scope) == Some(slot)).then_some(origin),
         }
     }
 
@@ -107,7 +114,7 @@ impl Forwarder {
         if Chunk::decode_delay(delay) >= (context.timers.retention / 2).min(Chunk::decode_delay(u8::MAX)) {
             self.lag_period = Some(self.find_lag_start(context).unwrap_or(context.now)..context.now);
         }
-        let track = &self.supply.store[id];
+        let track = &self.inbound_state.store[id];
         let is_silent = !track.has_end_record() && self.is_silent(context, id);
         let mut routes = SmallVec::<[_; 8]>::new();
         for (reader, cursor) in self.fan_out.iter_readers(id) {

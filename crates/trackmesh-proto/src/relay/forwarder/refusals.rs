@@ -13,7 +13,7 @@ impl Forwarder {
     /// Handles [`Timer::Refusal`].
     pub fn refuse_blocked_prefixes(&mut self, context: &mut Context, slot: Slot) {
         for (scope, prefix) in
-            self.supply.upstreams.retry_blocked_prefixes(context, &self.supply.demand, slot)
+            self.inbound_state.upstreams.retry_blocked_prefixes(context, &self.inbound_state.demand, slot)
         {
             self.handle_refusal(context, slot, scope, &prefix);
         }
@@ -21,7 +21,9 @@ impl Forwarder {
 
     /// Refuses every peer whose interest covers `path`, if the session in `slot` is the upstream of `scope`.
     pub fn handle_refusal(&mut self, context: &mut Context, slot: Slot, scope: Scope, path: &Path) {
-        for scope in scope.iter_enclosing().filter(|_| self.supply.upstreams.get_slot(scope) == Some(slot)) {
+        for scope in
+            scope.iter_enclosing().filter(|_| self.inbound_state.upstreams.get_slot(scope) == Some(slot))
+        {
             for neighbour in self.fan_out.iter_covering_slots(scope, path) {
                 send_refusal(context, neighbour, scope, path.clone());
             }

@@ -40,7 +40,8 @@ impl Forwarder {
                 (None, _) => None,
                 (Some(assignment), Some(share)) => assignment.active[share.index()],
                 (Some(assignment), None)
-                    if assignment.is_split() && self.supply.demand.is_split(Scope::new(origin, class)) =>
+                    if assignment.is_split()
+                        && self.inbound_state.demand.is_split(Scope::new(origin, class)) =>
                 {
                     return Upstream::Pending;
                 }
@@ -51,7 +52,7 @@ impl Forwarder {
 
     /// Iterates over the classes in which other relays take records of `origin` from this one.
     pub fn iter_served_classes(&self, origin: OriginId) -> impl Iterator<Item = InterestClass> {
-        self.supply
+        self.inbound_state
             .upstreams
             .iter_classes()
             .filter(move |class| class.has_records() && self.fan_out.has_interest(Scope::new(origin, *class)))
@@ -63,9 +64,10 @@ impl Forwarder {
 
     /// Returns whether any session requests records of `origin`.
     pub fn has_demand(&self, origin: OriginId) -> bool {
-        let mut classes = self.supply.upstreams.iter_classes();
-        classes
-            .any(|class| class.has_records() && self.supply.demand.get(Scope::new(origin, class)).len() > 0)
+        let mut classes = self.inbound_state.upstreams.iter_classes();
+        classes.any(|class| {
+            class.has_records() && self.inbound_state.demand.get(Scope::new(origin, class)).len() > 0
+        })
     }
 
     /// Moves those of `shares` that come from `source` to `target`. Returns whether there are any.
@@ -144,7 +146,7 @@ impl Forwarder {
     pub fn advance_split(&mut self, context: &mut Context, router: &Router, origin: OriginId) {
         let is_split = self.assignments.get(&origin).is_some_and(Assignment::is_split);
         for class in self
-            .supply
+            .inbound_state
             .upstreams
             .iter_classes()
             .filter(|class| class.has_records() && class.get_share().is_none())
@@ -153,8 +155,8 @@ impl Forwarder {
             Share::iter_all()
                 .filter(|_| is_split)
                 .for_each(|share| self.add_class(context, class.with_share(share)));
-            while let Some((prefix, change)) = self.supply.demand.advance_split(scope, is_split) {
-                self.supply.change_share_demand(context, scope, &prefix, change);
+            while let Some((prefix, change)) = self.inbound_state.demand.advance_split(scope, is_split) {
+                self.inbound_state.change_share_demand(context, scope, &prefix, change);
                 if !context.budget.has_capacity() {
                     context.schedule_work(Timer::Split(origin));
                     break;
@@ -166,7 +168,7 @@ impl Forwarder {
 
     /// Gives a class that has come into use the assignments that the others have.
     pub(super) fn add_class(&mut self, context: &mut Context, class: InterestClass) {
-        if self.supply.upstreams.add_class(class) {
+        if self.inbound_state.upstreams.add_class(class) {
             self.assignments.keys().for_each(|origin| context.schedule_work(Timer::Split(*origin)));
         }
     }

@@ -11,8 +11,8 @@ use super::{Forwarder, ForwarderEvent};
 use crate::batch::Batch;
 use crate::budget::Work;
 use crate::context::Context;
+use crate::relay::inbound_state::InboundState;
 use crate::relay::scans::Scan;
-use crate::relay::supply::Supply;
 use crate::requester::Repair;
 use crate::requester::{ReceivedRecord, RequesterEvent};
 use crate::responder::{MissingRecords, NewRecords};
@@ -24,11 +24,12 @@ use crate::{Alias, CloseReason, OriginId, Path, Prefix, Rate, Scope, Seq};
 impl Forwarder {
     #[inline]
     pub fn prefetch_records(&self, slot: Slot, input: &[u8]) -> usize {
-        if !self.supply.store.exceeds_cpu_cache() {
+        if !self.inbound_state.store.exceeds_cpu_cache() {
             return 0;
         }
-        self.supply.fan_in[slot]
-            .prefetch_records(&self.supply.store, input, |id, stage| self.fan_out.prefetch_cursors(id, stage))
+        self.inbound_state.fan_in[slot].prefetch_records(&self.inbound_state.store, input, |id, stage| {
+            self.fan_out.prefetch_cursors(id, stage)
+        })
     }
 
     #[inline]
@@ -39,17 +40,17 @@ impl Forwarder {
         chunk: &Chunk<'_>,
         encoded_bytes: usize,
     ) -> Result<(), CloseReason> {
-        let entry = self.supply.fan_in[slot].start_chunk(
+        let entry = self.inbound_state.fan_in[slot].start_chunk(
             context.now,
-            &mut self.supply.store,
+            &mut self.inbound_state.store,
             chunk,
             encoded_bytes,
         )?;
         let (inbound, is_publisher) =
-            (&self.supply.fan_in[slot][entry], self.supply.fan_in.is_publisher(slot));
+            (&self.inbound_state.fan_in[slot][entry], self.inbound_state.fan_in.is_publisher(slot));
         if is_publisher {
             // A renewed grant may exclude an ended track, and the publisher itself says which have ended.
-            let (track, fan_in) = (&self.supply.store[inbound.id], &self.supply.fan_in);
+            let (track, fan_in) = (&self.inbound_state.store[inbound.id], &self.inbound_state.fan_in);
             let is_announced_tail = || {
                 (inbound.next_seq < track.known_end || fan_in[slot].is_fetching(inbound.id))
                     && fan_in.grants.covers_path(context.now, slot, &track.path)
@@ -63,20 +64,24 @@ impl Forwarder {
                 context,
                 slot,
                 inbound,
-                self.supply.fan_in[slot].get_lag(chunk),
+                self.inbound_state.fan_in[slot].get_lag(chunk),
                 encoded_bytes,
             );
         }
         let (id, mut records, mut new_count, mut has_live_record, mut has_ended) =
             (inbound.id, NewRecords::default(), 0, false, false);
         for record in chunk.iter_records() {
-            let ReceivedRecord { seq, is_repair, is_new } =
-                self.supply.fan_in[slot].handle_record(context, &mut self.supply.store, entry, &record)?;
+            let ReceivedRecord { seq, is_repair, is_new } = self.inbound_state.fan_in[slot].handle_record(
+                context,
+                &mut self.inbound_state.store,
+                entry,
+                &record,
+            )?;
             if is_repair {
                 self.handle_requester_events(context, slot);
             }
             if is_publisher {
-                self.supply.store.index_record(id, seq, &record);
+                self.inbound_state.store.index_record(id, seq, &record);
             }
             records.push(seq, &record, is_repair);
             new_count += u8::from(is_new);
@@ -84,29 +89,34 @@ impl Forwarder {
             has_ended |= is_new && matches!(record.kind, RecordKind::End { .. });
         }
         if is_publisher {
-            self.supply.store.measure_published_rate(context.now, id);
+            self.inbound_state.store.measure_published_rate(context.now, id);
         } else if has_ended {
-            self.supply.store.index_cached_groups(context, id);
+            self.inbound_state.store.index_cached_groups(context, id);
         }
         if new_count > 0 && self.fan_out.has_cursors(id) {
             records.encode_chunk(
-                &self.supply.store[id],
+                &self.inbound_state.store[id],
                 (new_count == chunk.record_count).then_some(chunk.bytes),
                 &mut self.chunk_buffer,
             );
             self.fan_out.handle_records(context, id, &records);
-            self.supply.store.clear_new_rate(id);
+            self.inbound_state.store.clear_new_rate(id);
         }
         // The repairs of a track that a split has just moved delay its live records.
-        if is_publisher && (has_live_record || self.supply.stall_detector.is_split(slot)) {
-            let paths = self.supply.stall_detector.handle_records(context, &self.supply.store, slot, id);
+        if is_publisher && (has_live_record || self.inbound_state.stall_detector.is_split(slot)) {
+            let paths = self.inbound_state.stall_detector.handle_records(
+                context,
+                &self.inbound_state.store,
+                slot,
+                id,
+            );
             self.refresh_local_paths(context, paths);
         }
         if new_count > 0 {
             self.update_pauses(context, id);
         } else if has_live_record {
-            let lag = self.supply.fan_in[slot].get_lag(chunk);
-            self.pauses.handle_duplicate(context, &self.supply, id, slot, lag);
+            let lag = self.inbound_state.fan_in[slot].get_lag(chunk);
+            self.pauses.handle_duplicate(context, &self.inbound_state, id, slot, lag);
         }
         if has_ended {
             self.refresh_track(context, id);
@@ -117,18 +127,18 @@ impl Forwarder {
     #[inline]
     pub(super) fn update_pauses(&mut self, context: &mut Context, id: TrackId) {
         if !self.pauses.is_empty() {
-            let scopes = self.pauses.update_track(context, &self.supply, id);
+            let scopes = self.pauses.update_track(context, &self.inbound_state, id);
             self.events.extend(scopes.into_iter().map(|scope| ForwarderEvent::StreamPaused(id, scope)));
         }
     }
 
     /// Follows the recovery of the path from `origin` through the session in `slot`.
     pub fn stop_pause_reports(&mut self, slot: Slot, origin: OriginId) {
-        self.pauses.stop_reports(&self.supply, slot, origin);
+        self.pauses.stop_reports(&self.inbound_state, slot, origin);
     }
 
     pub fn handle_pause(&mut self, context: &mut Context, slot: Slot, pause: &Pause) {
-        self.fan_out[slot].handle_pause(context, &self.supply.store, pause);
+        self.fan_out[slot].handle_pause(context, &self.inbound_state.store, pause);
     }
 
     pub fn handle_paused(
@@ -138,26 +148,26 @@ impl Forwarder {
         alias: Alias,
         next_seq: Seq,
     ) -> Result<(), CloseReason> {
-        self.supply.fan_in[slot].handle_paused(&mut self.supply.store, alias, next_seq)?;
+        self.inbound_state.fan_in[slot].handle_paused(&mut self.inbound_state.store, alias, next_seq)?;
         self.handle_requester_events(context, slot);
         Ok(())
     }
 
     /// Handles [`crate::timer::Timer::Pause`], which may outlive track `id`.
     pub fn wake_readers(&mut self, context: &mut Context, id: TrackId) {
-        if let Some(track) = self.supply.store.get(id) {
+        if let Some(track) = self.inbound_state.store.get(id) {
             self.fan_out.wake_cursors(context, id, track);
         }
     }
 
     pub fn handle_rate(&mut self, slot: Slot, alias: Alias, rate: Rate) -> Result<(), CloseReason> {
-        self.supply.fan_in[slot].handle_rate(&mut self.supply.store, alias, rate)
+        self.inbound_state.fan_in[slot].handle_rate(&mut self.inbound_state.store, alias, rate)
     }
 
     /// Handles `LAG`, which may have crossed the edit that removed `scope`.
     pub fn handle_lag(&mut self, context: &mut Context, slot: Slot, scope: Scope, delay: u8) {
         if let Some(origin) =
-            scope.get_origin().filter(|_| self.supply.upstreams.get_slot(scope) == Some(slot))
+            scope.get_origin().filter(|_| self.inbound_state.upstreams.get_slot(scope) == Some(slot))
         {
             self.samples.add_report(context, slot, origin, delay, 0);
         }
@@ -165,7 +175,7 @@ impl Forwarder {
 
     #[inline]
     pub fn check_link_delay(&mut self, context: &mut Context, slot: Slot) {
-        self.samples.check_link_delay(context, slot, &self.supply.fan_in[slot]);
+        self.samples.check_link_delay(context, slot, &self.inbound_state.fan_in[slot]);
     }
 
     pub(super) fn handle_response(
@@ -175,10 +185,11 @@ impl Forwarder {
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
         if let TrackMessage::Announce(announce) = &message {
-            let session = (slot, &self.supply.fan_in[slot]);
-            self.quotas.check_announce(&context.limits, &self.supply.store, session, announce)?;
+            let session = (slot, &self.inbound_state.fan_in[slot]);
+            self.quotas.check_announce(&context.limits, &self.inbound_state.store, session, announce)?;
         }
-        let result = self.supply.fan_in[slot].handle_message(context, &mut self.supply.store, message);
+        let result =
+            self.inbound_state.fan_in[slot].handle_message(context, &mut self.inbound_state.store, message);
         self.handle_requester_events(context, slot);
         result
     }
@@ -189,9 +200,9 @@ impl Forwarder {
         slot: Slot,
         scope: Scope,
     ) -> Result<(), CloseReason> {
-        self.supply.fan_in[slot].advance_cut(context, &self.supply.store)?;
+        self.inbound_state.fan_in[slot].advance_cut(context, &self.inbound_state.store)?;
         self.handle_requester_events(context, slot);
-        if self.supply.fan_in[slot].get_cut_scope().is_none() {
+        if self.inbound_state.fan_in[slot].get_cut_scope().is_none() {
             // Between two slices, a listing may have found coverage unsynced that the edit keeps.
             self.release_listings(context, scope, &Prefix::root());
         }
@@ -199,13 +210,13 @@ impl Forwarder {
     }
 
     pub(super) fn handle_requester_events(&mut self, context: &mut Context, slot: Slot) {
-        while let Some(event) = self.supply.fan_in[slot].poll_event() {
-            let Supply { local_origin, store, fan_in, .. } = &mut self.supply;
+        while let Some(event) = self.inbound_state.fan_in[slot].poll_event() {
+            let InboundState { local_origin, store, fan_in, .. } = &mut self.inbound_state;
             match event {
                 RequesterEvent::EditApplied { scope } => {
                     // The uncovered routes are pending downstream (E7).
                     self.advance_parking(context, slot);
-                    if self.supply.upstreams.get_interest(slot).has_large_changes() {
+                    if self.inbound_state.upstreams.get_interest(slot).has_large_changes() {
                         context.urgent.push(slot);
                     }
                     self.advance_handover(context, scope);
@@ -215,7 +226,7 @@ impl Forwarder {
                     if scope.get_origin().is_none() {
                         continue;
                     }
-                    if self.supply.upstreams.get_slot(scope) == Some(slot) {
+                    if self.inbound_state.upstreams.get_slot(scope) == Some(slot) {
                         self.finish_failover(context, scope);
                     }
                     listed_paths
@@ -228,7 +239,7 @@ impl Forwarder {
                     if fan_in.insert_supplier(track, slot, entry) {
                         self.add_published_track(context, slot, track);
                     }
-                    if self.supply.upstreams.get_slot(scope) == Some(slot) {
+                    if self.inbound_state.upstreams.get_slot(scope) == Some(slot) {
                         self.progress_times.insert(scope, context.now);
                     }
                     self.refresh_track(context, track);
@@ -260,14 +271,14 @@ impl Forwarder {
 
     /// Fetches the records that a responder lacks (D5).
     pub(super) fn request_records(&mut self, context: &mut Context, missing: MissingRecords) {
-        if let Some(Repair::Fetch(slot, scope)) = self.supply.select_repair(&missing) {
-            let Supply { store, fan_in, .. } = &mut self.supply;
+        if let Some(Repair::Fetch(slot, scope)) = self.inbound_state.select_repair(&missing) {
+            let InboundState { store, fan_in, .. } = &mut self.inbound_state;
             fan_in[slot].request_records(context, store, missing.track, scope, missing.seqs);
         }
     }
 
     pub fn write_edits(&mut self, context: &mut Context, slot: Slot, batch: &mut Batch<'_>) {
-        let Supply { store, fan_in, demand, upstreams, .. } = &mut self.supply;
+        let InboundState { store, fan_in, demand, upstreams, .. } = &mut self.inbound_state;
         let (now, shared_claims) = (context.now, &self.shared_claims);
         let list_shared_paths = |scope| shared_claims.get_paths(now, scope);
         // A longer backlog would expire before a path that is also slow has carried it.
@@ -295,23 +306,23 @@ impl Forwarder {
     pub(super) fn forward_resume_cursors(&mut self, context: &mut Context, slot: Slot, scope: Scope) {
         self.add_class(context, scope.get_class());
         let cursors = self.fan_out[slot].take_new_resume_cursors();
-        let Some(upstream) = self.supply.upstreams.get_slot(scope) else { return };
+        let Some(upstream) = self.inbound_state.upstreams.get_slot(scope) else { return };
         context.budget.spend(Work::Read, cursors.len());
         for cursor in cursors {
-            if self.supply.demand.get(scope).find_outermost(&cursor.path).is_none() {
-                self.supply.fan_in[upstream].forward_resume_cursor(cursor);
+            if self.inbound_state.demand.get(scope).find_outermost(&cursor.path).is_none() {
+                self.inbound_state.fan_in[upstream].forward_resume_cursor(cursor);
             }
         }
     }
 
     /// Writes unsent fetches and cancellations.
     pub fn write_fetches(&mut self, context: &mut Context, slot: Slot, batch: &mut Batch<'_>) {
-        self.supply.fan_in[slot].write_fetches(context, &self.supply.store, batch);
+        self.inbound_state.fan_in[slot].write_fetches(context, &self.inbound_state.store, batch);
         self.fan_out[slot].write_cancellations(context, batch);
     }
 
     pub(super) fn start_scan(&mut self, context: &mut Context, scan: Scan, scope: Scope, paths: Range<Path>) {
-        self.supply.scans.start(context, &self.supply.store, scan, scope, paths);
+        self.inbound_state.scans.start(context, &self.inbound_state.store, scan, scope, paths);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Answering a publisher's `FLUSH` once its records are here, and the mesh knows of them (D9).
 
-use super::lost_interest::report_isolation;
+use super::outage_tracker::report_isolation;
 use crate::Epoch;
 use crate::Scope;
 use crate::Seq;
@@ -126,7 +126,8 @@ impl FlushQueue {
         if let Some(time) = self.interval_start.filter(|time| context.now < *time + interval) {
             return context.timer_table.set_if_earlier(Timer::Confirm(slot), time + interval);
         }
-        let (store, requester) = (&forwarder.get_supply().store, &forwarder.get_supply().fan_in[slot]);
+        let (store, requester) =
+            (&forwarder.get_inbound_state().store, &forwarder.get_inbound_state().fan_in[slot]);
         let unsent_tracks = Vec::from_iter(
             requester.iter_tracks().map(|inbound| (inbound.id, store[inbound.id].epoch, inbound.next_seq)),
         );
@@ -169,28 +170,29 @@ impl Flush {
 
     /// Returns whether every record is cached, and sent to each peer that wants it.
     fn check_cursors(&mut self, node: &mut Node, forwarder: &Forwarder, publisher: Slot) -> bool {
-        let (supply, fan_out) = (forwarder.get_supply(), forwarder.get_fan_out());
+        let (inbound_state, fan_out) = (forwarder.get_inbound_state(), forwarder.get_fan_out());
         // A backfill over a nearly full link must not fail the flush: the publisher still has those records.
         let awaits_backfill = node.now() < self.requested_at + node.timers().retention / 4;
         while let Some(&(id, epoch, end)) = self.unsent_tracks.last() {
             if !node.context.budget.has_capacity()
-                || (awaits_backfill && supply.fan_in[publisher].is_fetching(id))
+                || (awaits_backfill && inbound_state.fan_in[publisher].is_fetching(id))
             {
                 return false;
             }
             node.context.budget.spend(Work::Visit, 1);
-            let Some(track) = supply.store.get(id).filter(|track| track.epoch == epoch) else {
+            let Some(track) = inbound_state.store.get(id).filter(|track| track.epoch == epoch) else {
                 self.unsent_tracks.pop();
                 continue;
             };
             // A track that the publisher has released is no longer announced, but its readers continue.
-            let is_released = supply.fan_in[publisher].get_track(id).is_none();
-            let classes = supply
+            let is_released = inbound_state.fan_in[publisher].get_track(id).is_none();
+            let classes = inbound_state
                 .upstreams
                 .iter_classes()
                 .filter(|class| class.has_records() && class.includes(track.share));
-            let scopes = classes
-                .flat_map(|class| [Scope::new(supply.local_origin, class), Scope::ANY.with_class(class)]);
+            let scopes = classes.flat_map(|class| {
+                [Scope::new(inbound_state.local_origin, class), Scope::ANY.with_class(class)]
+            });
             let slots = scopes.flat_map(|scope| fan_out.iter_covering_slots(scope, &track.path));
             for session in slots.filter_map(|slot| node.sessions.get(slot)) {
                 let responder = &fan_out[session.id.into()];
@@ -199,7 +201,7 @@ impl Flush {
                 if self.awaits_session(&node.context, session)
                     && !responder.has_sent(id, end)
                     && (!is_released || has_route())
-                    && !responder.is_withheld(&supply.store, id, supply.local_origin.into())
+                    && !responder.is_withheld(&inbound_state.store, id, inbound_state.local_origin.into())
                 {
                     return false;
                 }

@@ -25,9 +25,11 @@ impl ExpiredPublishers {
         forwarder: &Forwarder,
         session: SessionId,
     ) -> Result<(), CloseReason> {
-        let (supply, slot) = (forwarder.get_supply(), Slot::from(session));
-        let mut tracks =
-            supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]).peekable();
+        let (inbound_state, slot) = (forwarder.get_inbound_state(), Slot::from(session));
+        let mut tracks = inbound_state.fan_in[slot]
+            .iter_tracks()
+            .map(|inbound| &inbound_state.store[inbound.id])
+            .peekable();
         let has_finished = tracks.peek().is_some()
             && tracks.all(|track| track.has_end_record())
             && forwarder.get_fan_out()[slot].get_state().get_interest().is_empty();

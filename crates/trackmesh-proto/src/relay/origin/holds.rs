@@ -9,7 +9,7 @@ use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::relay::forwarder::Forwarder;
-use crate::relay::supply::Supply;
+use crate::relay::inbound_state::InboundState;
 use crate::responder::TrackProvider;
 use crate::source::OVERLAP_TIMEOUT;
 use crate::store::Rank;
@@ -38,8 +38,8 @@ enum List {
     Preempted,
 }
 
-fn get_availability(supply: &Supply, id: TrackId) -> Availability {
-    supply.get_availability(id, Scope::ANY.with_class(InterestClass::ROUTES_ONLY))
+fn get_availability(inbound_state: &InboundState, id: TrackId) -> Availability {
+    inbound_state.get_availability(id, Scope::ANY.with_class(InterestClass::ROUTES_ONLY))
 }
 
 impl Holds {
@@ -86,7 +86,7 @@ impl Holds {
         let mut is_preempted = false;
         if let Some((path, rank, released_at)) = self.keys.get_mut(&id) {
             is_preempted = self.lists.contains(&(path.clone(), List::Preempted, *rank, id));
-            if forwarder.get_supply().is_held[id] {
+            if forwarder.get_inbound_state().is_held[id] {
                 *released_at = context.now;
             }
         }
@@ -95,7 +95,7 @@ impl Holds {
     }
 
     pub(super) fn update_track(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
-        let store = &forwarder.get_supply().store;
+        let store = &forwarder.get_inbound_state().store;
         if store[id].path_id.is_none() && !self.keys.contains_key(&id) {
             return;
         }
@@ -104,7 +104,7 @@ impl Holds {
         for id in initial.filter(|initial| !self.keys.contains_key(initial)).into_iter().chain([id]) {
             self.index_track(context, forwarder, id);
         }
-        let greatest = self.find_greatest_rank(forwarder.get_supply(), &path);
+        let greatest = self.find_greatest_rank(forwarder.get_inbound_state(), &path);
         let released = Vec::from_iter(
             self.iter_list(&path, List::Preempted).rev().take_while(|entry| Some(entry.0) >= greatest),
         );
@@ -119,7 +119,7 @@ impl Holds {
             self.lists.remove(&(path.clone(), List::Sending, rank, id));
             self.lists.insert((path.clone(), List::Preempted, rank, id));
             // Subscribers play a running track until they have switched.
-            match self.find_live_start(context.now, forwarder.get_supply(), id) {
+            match self.find_live_start(context.now, forwarder.get_inbound_state(), id) {
                 Some(time) if context.now >= time + OVERLAP_TIMEOUT => {
                     context.start_timer(Timer::Hold(id), 2 * OVERLAP_TIMEOUT)
                 }
@@ -129,25 +129,31 @@ impl Holds {
     }
 
     /// Returns since when track `id` has been live at this origin.
-    fn find_live_start(&self, now: Timestamp, supply: &Supply, id: TrackId) -> Option<Timestamp> {
-        let track = &supply.store[id];
-        let slot = supply
-            .find_publisher(id)
-            .filter(|_| !supply.is_held[id] && get_availability(supply, id) == Availability::Live)?;
-        let sending_since = supply.stall_detector.find_sending_start(slot, track)?;
+    fn find_live_start(
+        &self,
+        now: Timestamp,
+        inbound_state: &InboundState,
+        id: TrackId,
+    ) -> Option<Timestamp> {
+        let track = &inbound_state.store[id];
+        let slot = inbound_state.find_publisher(id).filter(|_| {
+            !inbound_state.is_held[id] && get_availability(inbound_state, id) == Availability::Live
+        })?;
+        let sending_since = inbound_state.stall_detector.find_sending_start(slot, track)?;
         Some(sending_since.max(self.keys[&id].2).max(now.saturating_sub(track.get_age(now))))
     }
 
     fn index_track(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
-        let (supply, track) = (forwarder.get_supply(), &forwarder.get_supply().store[id]);
+        let (inbound_state, track) =
+            (forwarder.get_inbound_state(), &forwarder.get_inbound_state().store[id]);
         let (path, rank, _) =
             self.keys.entry(id).or_insert_with(|| (track.path.clone(), track.get_rank(), Timestamp::ZERO));
         let to_key = |list| (path.clone(), list, *rank, id);
-        match get_availability(supply, id) >= Availability::Held {
+        match get_availability(inbound_state, id) >= Availability::Held {
             true => self.lists.insert(to_key(List::Running)),
             false => self.lists.remove(&to_key(List::Running)),
         };
-        if track.is_ended || supply.find_publisher(id).is_none() {
+        if track.is_ended || inbound_state.find_publisher(id).is_none() {
             self.lists.remove(&to_key(List::Sending));
             self.lists.remove(&to_key(List::Preempted));
             self.apply_hold(context, forwarder, id);
@@ -156,10 +162,10 @@ impl Holds {
         }
     }
 
-    fn find_greatest_rank(&mut self, supply: &Supply, path: &Path) -> Option<Rank> {
+    fn find_greatest_rank(&mut self, inbound_state: &InboundState, path: &Path) -> Option<Rank> {
         loop {
             let (rank, id) = self.iter_list(path, List::Running).next_back()?;
-            if get_availability(supply, id) >= Availability::Held {
+            if get_availability(inbound_state, id) >= Availability::Held {
                 return Some(rank);
             }
             self.lists.remove(&(path.clone(), List::Running, rank, id));

@@ -39,7 +39,7 @@ impl LocalWatch {
             Change::Remove => self.remove_track(&claim),
         };
         let Some(prefix) = changed_prefix else { return };
-        let local_origin = forwarder.get_supply().local_origin;
+        let local_origin = forwarder.get_inbound_state().local_origin;
         if change == Change::Remove {
             self.unsynced_prefixes.remove(&prefix);
         } else if router.find_origins(&prefix).into_iter().any(|origin| origin != local_origin) {

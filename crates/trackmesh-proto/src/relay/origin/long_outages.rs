@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::lost_interest::iter_usable_links;
+use super::outage_tracker::iter_usable_links;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::node::Node;
 use crate::relay::forwarder::Forwarder;
-use crate::relay::supply::Supply;
+use crate::relay::inbound_state::InboundState;
 use crate::session::Session;
 use crate::wire::{Query, QueryBody};
 use crate::{OriginId, Timestamp};
@@ -44,7 +44,7 @@ impl LongOutages {
     }
 
     /// Reports the links that have not returned one retention after their loss.
-    pub fn send_reports(&mut self, node: &mut Node, supply: &Supply) {
+    pub fn send_reports(&mut self, node: &mut Node, inbound_state: &InboundState) {
         while let Some(entry) = self.lost_links.first_entry()
             && node.now() >= entry.key().0 + node.timers().retention
         {
@@ -55,7 +55,7 @@ impl LongOutages {
                 node.context.budget.spend(Work::Visit, origins.len());
                 for origin in origins {
                     let query = Query::new(0, origin.into(), QueryBody::LongOutage { age });
-                    self.route_report(&mut node.context, supply, query);
+                    self.route_report(&mut node.context, inbound_state, query);
                 }
             }
             if !node.context.budget.has_capacity() {
@@ -65,21 +65,21 @@ impl LongOutages {
     }
 
     /// Records `LONG_OUTAGE` if it is for this origin, and otherwise passes it on.
-    pub fn route_report(&mut self, context: &mut Context, supply: &Supply, query: Query) {
+    pub fn route_report(&mut self, context: &mut Context, inbound_state: &InboundState, query: Query) {
         if let QueryBody::LongOutage { age } = query.body
-            && query.scope == supply.local_origin.into()
+            && query.scope == inbound_state.local_origin.into()
         {
             self.start_seconds.insert(compute_start_second(context.now, age));
             if self.start_seconds.len() > MAX_START_COUNT {
                 self.start_seconds.pop_first();
             }
-        } else if let Some(slot) = supply.find_upstream_slot(query.scope) {
+        } else if let Some(slot) = inbound_state.find_upstream_slot(query.scope) {
             context.try_send_message(slot, query.into());
         }
     }
 
     /// Returns whether one began with a subscriber's break, `break_age` ago. Each end knows that to within `close_timeout`.
-    pub fn explains_break(&self, context: &Context, break_age: Duration) -> bool {
+    pub fn matches_outage_start(&self, context: &Context, break_age: Duration) -> bool {
         let (second, tolerance) =
             (compute_start_second(context.now, break_age), context.timers.close_timeout);
         let max_difference = tolerance.as_secs().max(1) as i64;

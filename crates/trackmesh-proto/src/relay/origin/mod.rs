@@ -6,7 +6,7 @@ mod holds;
 mod leaves;
 mod local_watch;
 mod long_outages;
-mod lost_interest;
+mod outage_tracker;
 mod switches;
 mod tombstones;
 
@@ -16,8 +16,8 @@ use self::holds::Holds;
 use self::leaves::Leaves;
 use self::local_watch::LocalWatch;
 use self::long_outages::LongOutages;
-use self::lost_interest::LostInterest;
-pub(super) use self::lost_interest::answer_outage;
+use self::outage_tracker::OutageTracker;
+pub(super) use self::outage_tracker::answer_outage;
 use self::switches::Switches;
 use self::tombstones::Tombstones;
 use crate::CloseCode;
@@ -47,7 +47,7 @@ pub(super) struct OriginTracks {
     pub expired_publishers: ExpiredPublishers,
     pub leaves: Leaves,
     pub long_outages: LongOutages,
-    pub lost_interest: LostInterest,
+    pub outage_tracker: OutageTracker,
     pub switches: Switches,
     pub tombstones: Tombstones,
 }
@@ -65,7 +65,7 @@ impl OriginTracks {
         self.long_outages.insert_link(forwarder, link);
         // The subscribers that a leaf's drain has not moved have gone, or have no other path.
         if code != Some(CloseCode::Draining) || !self.leaves.is_leaf(link.id) {
-            self.lost_interest.insert_link(context, forwarder, link);
+            self.outage_tracker.insert_link(context, forwarder, link);
         }
     }
 
@@ -88,18 +88,19 @@ impl OriginTracks {
         router: &mut Router,
         id: TrackId,
     ) -> bool {
-        let supply = forwarder.get_supply();
-        let (was_claimed, is_local) = (self.is_claimed[id], supply.is_local(id));
+        let inbound_state = forwarder.get_inbound_state();
+        let (was_claimed, is_local) = (self.is_claimed[id], inbound_state.is_local(id));
         if was_claimed != is_local {
             self.is_claimed[id] = is_local;
-            let (track, path) = (&supply.store[id], supply.store[id].path.clone());
+            let (track, path) = (&inbound_state.store[id], inbound_state.store[id].path.clone());
             // An ended track expires at all its origins at once, so the route from another may be about to go too.
-            let has_expired = track.is_ended && supply.local_tracks.get_state(id) == LocalState::Absent;
+            let has_expired =
+                track.is_ended && inbound_state.local_tracks.get_state(id) == LocalState::Absent;
             if is_local {
                 if router.add_local_track(context.now, &path) {
                     self.confirmations.delay_by_round_trips(context, 1);
                 }
-            } else if (supply.is_available(id) && !has_expired) || track.known_end == Seq::ZERO {
+            } else if (inbound_state.is_available(id) && !has_expired) || track.known_end == Seq::ZERO {
                 router.remove_local_track(context.now, &path);
             } else {
                 self.tombstones.insert(
@@ -117,7 +118,7 @@ impl OriginTracks {
                 if is_local { Change::Add } else { Change::Remove },
             );
             // An older track may have subscribers, which its change of origin must not stall.
-            let age = forwarder.get_supply().store[id].get_age(context.now);
+            let age = forwarder.get_inbound_state().store[id].get_age(context.now);
             if is_local && age < OVERLAP_TIMEOUT && self.local_watch.insert_waiting_track(id, &path) {
                 self.holds.await_listing(context, forwarder, id, OVERLAP_TIMEOUT - age);
             }

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use crate::collections::HashMap;
 use crate::interest::Availability;
 use crate::node::Node;
-use crate::relay::supply::Supply;
+use crate::relay::inbound_state::InboundState;
 use crate::responder::TrackProvider;
 use crate::status::SourceSwitch;
 use crate::store::{Rank, TrackId};
@@ -35,8 +35,8 @@ struct PathState {
     was_local: bool,
 }
 
-fn get_availability(supply: &Supply, id: TrackId) -> Availability {
-    supply.get_availability(id, Scope::ANY.with_class(InterestClass::ROUTES_ONLY))
+fn get_availability(inbound_state: &InboundState, id: TrackId) -> Availability {
+    inbound_state.get_availability(id, Scope::ANY.with_class(InterestClass::ROUTES_ONLY))
 }
 
 impl Switches {
@@ -52,14 +52,14 @@ impl Switches {
         self.recent.iter()
     }
 
-    pub fn update_track(&mut self, node: &Node, supply: &Supply, id: TrackId) {
-        let track = &supply.store[id];
+    pub fn update_track(&mut self, node: &Node, inbound_state: &InboundState, id: TrackId) {
+        let track = &inbound_state.store[id];
         if track.path_id.is_none() && !self.keys.contains_key(&id) {
             return;
         }
-        let initial = track.path_id.and_then(|path_id| supply.store.get_initial_track(path_id));
-        initial.into_iter().chain([id]).for_each(|id| self.index_track(supply, id));
-        self.select_epoch(node, supply, &track.path);
+        let initial = track.path_id.and_then(|path_id| inbound_state.store.get_initial_track(path_id));
+        initial.into_iter().chain([id]).for_each(|id| self.index_track(inbound_state, id));
+        self.select_epoch(node, inbound_state, &track.path);
     }
 
     pub fn remove_track(&mut self, id: TrackId) {
@@ -74,8 +74,8 @@ impl Switches {
         self.backups.remove(&id);
     }
 
-    fn index_track(&mut self, supply: &Supply, id: TrackId) {
-        let (track, availability) = (&supply.store[id], get_availability(supply, id));
+    fn index_track(&mut self, inbound_state: &InboundState, id: TrackId) {
+        let (track, availability) = (&inbound_state.store[id], get_availability(inbound_state, id));
         let (state, rank) = (self.paths.entry(track.path.clone()).or_default(), track.get_rank());
         state.epoch_count += usize::from(self.keys.insert(id, (track.path.clone(), rank)).is_none());
         if availability == Availability::Live {
@@ -86,22 +86,22 @@ impl Switches {
         // A source may have failed before the path had a second epoch.
         if state.history.is_empty() && availability != Availability::Held && track.known_end > Seq::ZERO {
             state.history.record_source(track.metadata.source);
-            state.was_local = track.origins.contains(&supply.local_origin);
+            state.was_local = track.origins.contains(&inbound_state.local_origin);
         }
     }
 
-    fn select_epoch(&mut self, node: &Node, supply: &Supply, path: &Path) {
+    fn select_epoch(&mut self, node: &Node, inbound_state: &InboundState, path: &Path) {
         let state = self.paths.get_mut(path).expect("`index_track` has added `path`");
         // The event for another track's change may still be queued.
         let mut ids = state.live_epochs.iter().map(|(_, id)| *id);
-        let selected = ids.rfind(|id| get_availability(supply, *id) == Availability::Live);
+        let selected = ids.rfind(|id| get_availability(inbound_state, *id) == Availability::Live);
         if let Some(previous) = std::mem::replace(&mut state.selected, selected) {
             self.backups.remove(&previous);
         }
         let Some(id) = selected else { return };
-        let source = supply.store[id].metadata.source;
+        let source = inbound_state.store[id].metadata.source;
         let previous_source = state.history.record_source(source);
-        let publisher = supply.find_publisher(id).and_then(|slot| node.sessions.get(slot));
+        let publisher = inbound_state.find_publisher(id).and_then(|slot| node.sessions.get(slot));
         let was_local = std::mem::replace(&mut state.was_local, publisher.is_some());
         let is_backup = state.history.is_backup_on_air();
         if is_backup && publisher.is_some() {

@@ -14,8 +14,8 @@ use crate::budget::Work;
 use crate::context::Context;
 use crate::node::Node;
 use crate::relay::forwarder::Forwarder;
+use crate::relay::inbound_state::InboundState;
 use crate::relay::origin::OriginTracks;
-use crate::relay::supply::Supply;
 use crate::routing::{Router, Upstream};
 use crate::timer::Timer;
 use crate::wire::Query;
@@ -34,7 +34,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Recalls {
     outages: Outages,
     /// For each origin: the recall that is in progress, and one that combines all later requests.
-    recalls: BTreeMap<OriginId, VecDeque<Recall>>,
+    recalls: BTreeMap<OriginId, VecDeque<TombstoneQuery>>,
     /// The requests of the subscribers whose outboxes were full, each at the first page that it has not had.
     paused_requests: BTreeMap<(SessionId, OriginId), Request>,
     /// For each origin: the prefix and the last cursor of the latest recall for all subscribers that had several pages.
@@ -52,7 +52,7 @@ pub(super) struct Recalls {
 
 /// A listing of one origin's tombstones.
 #[derive(Debug)]
-struct Recall {
+struct TombstoneQuery {
     /// It is 0 until the first page is requested.
     query_id: u64,
     listing: Listing,
@@ -79,15 +79,20 @@ enum Listing {
     Complete,
 }
 
-impl Recall {
+impl TombstoneQuery {
     /// Returns whether the upstreams have listed the demand for `origin` that existed at the first call.
-    fn poll_listing(&mut self, context: &mut Context, supply: &mut Supply, origin: OriginId) -> bool {
+    fn poll_listing(
+        &mut self,
+        context: &mut Context,
+        inbound_state: &mut InboundState,
+        origin: OriginId,
+    ) -> bool {
         let mut is_complete = true;
-        for scope in iter_record_scopes(supply, origin).filter(|_| self.listing != Listing::Complete) {
+        for scope in iter_record_scopes(inbound_state, origin).filter(|_| self.listing != Listing::Complete) {
             if self.listing == Listing::Due {
-                supply.awaited_demand.start_wait(scope);
+                inbound_state.awaited_demand.start_wait(scope);
             }
-            is_complete &= supply.poll_awaited_demand(context, scope);
+            is_complete &= inbound_state.poll_awaited_demand(context, scope);
         }
         self.listing = if is_complete { Listing::Complete } else { Listing::Awaited };
         is_complete
@@ -124,11 +129,16 @@ impl Request {
     }
 
     /// Returns the request for the demand for `origin`, whose routes have been missing for `duration`.
-    fn from_outage(context: &Context, supply: &Supply, origin: OriginId, duration: Duration) -> Option<Self> {
+    fn from_outage(
+        context: &Context,
+        inbound_state: &InboundState,
+        origin: OriginId,
+        duration: Duration,
+    ) -> Option<Self> {
         // The break began before it was noticed, and the link may have lagged.
         let since = Some(context.now.saturating_sub(duration.saturating_add(context.timers.retention)));
         let needs_answer = duration >= get_min_break(context);
-        Some(Self { needs_answer, ..Self::new(find_demand_ancestor(supply, origin)?, since, since) })
+        Some(Self { needs_answer, ..Self::new(find_demand_ancestor(inbound_state, origin)?, since, since) })
     }
 
     fn merge(self, other: Self) -> Self {
@@ -153,19 +163,19 @@ struct Gap {
 }
 
 /// Iterates over the scopes in which subscribers can want the records of `origin`.
-fn iter_record_scopes(supply: &Supply, origin: OriginId) -> impl Iterator<Item = Scope> + use<> {
-    let classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
+fn iter_record_scopes(inbound_state: &InboundState, origin: OriginId) -> impl Iterator<Item = Scope> + use<> {
+    let classes = inbound_state.upstreams.iter_classes().filter(|class| class.has_records());
     classes.map(move |class| Scope::new(origin, class))
 }
 
 /// Returns a prefix that contains all the demand for the records of `origin`.
-fn find_demand_ancestor(supply: &Supply, origin: OriginId) -> Option<Prefix> {
+fn find_demand_ancestor(inbound_state: &InboundState, origin: OriginId) -> Option<Prefix> {
     // Clients' prefixes are not expanded into demand for the local origin.
-    if origin == supply.local_origin {
+    if origin == inbound_state.local_origin {
         return Some(Prefix::root());
     }
-    let prefixes = iter_record_scopes(supply, origin)
-        .filter_map(|scope| supply.demand.get(scope).find_common_ancestor());
+    let prefixes = iter_record_scopes(inbound_state, origin)
+        .filter_map(|scope| inbound_state.demand.get(scope).find_common_ancestor());
     prefixes.reduce(|left, right| left.find_common_ancestor(&right))
 }
 
@@ -199,7 +209,8 @@ fn list_downstream_links(node: &Node, forwarder: &Forwarder, origin: OriginId) -
     let links = node.sessions.iter().filter(|session| session.has_relay_peer()).map(|session| session.id);
     let has_interest = |link: &SessionId| {
         let interest = forwarder.get_fan_out()[(*link).into()].get_state().get_interest();
-        let mut classes = forwarder.get_supply().upstreams.iter_classes().filter(|class| class.has_records());
+        let mut classes =
+            forwarder.get_inbound_state().upstreams.iter_classes().filter(|class| class.has_records());
         classes.any(|class| !interest.get(Scope::new(origin, class)).is_empty())
     };
     links.filter(has_interest).collect()
@@ -245,7 +256,7 @@ impl Recalls {
             .pop_back_if(|recall| recall.query_id == 0 && recall.listing == Listing::Due)
             .unwrap_or_else(|| {
                 let (query_id, requests, cursor, examined_count, retry_at) = Default::default();
-                Recall {
+                TombstoneQuery {
                     query_id,
                     listing: Listing::Due,
                     prefix: request.prefix.clone(),
@@ -276,11 +287,11 @@ impl Recalls {
     fn recall_origin(
         &mut self,
         context: &mut Context,
-        supply: &Supply,
+        inbound_state: &InboundState,
         origin: OriginId,
         duration: Duration,
     ) {
-        if let Some(request) = Request::from_outage(context, supply, origin, duration) {
+        if let Some(request) = Request::from_outage(context, inbound_state, origin, duration) {
             self.add_request(context, (origin, None), request);
         }
     }
@@ -289,11 +300,11 @@ impl Recalls {
     pub fn handle_delayed_listing(
         &mut self,
         context: &mut Context,
-        supply: &Supply,
+        inbound_state: &InboundState,
         origin: OriginId,
         delay: Duration,
     ) {
-        self.recall_origin(context, supply, origin, delay);
+        self.recall_origin(context, inbound_state, origin, delay);
         if let Some(recall) = self.recalls.get_mut(&origin).and_then(VecDeque::back_mut) {
             let since = context.now.saturating_sub(delay);
             recall.delayed_since = Some(recall.delayed_since.map_or(since, |time| time.min(since)));
@@ -359,8 +370,8 @@ impl Recalls {
     /// Recalls each origin that has imported tombstones, and tells the neighbours that want its records to do so.
     fn report_changed_origins(&mut self, node: &mut Node, forwarder: &Forwarder) {
         for origin in std::mem::take(&mut self.changed_origins) {
-            let (context, supply) = (&mut node.context, forwarder.get_supply());
-            if let Some(request) = Request::from_outage(context, supply, origin, Duration::ZERO) {
+            let (context, inbound_state) = (&mut node.context, forwarder.get_inbound_state());
+            if let Some(request) = Request::from_outage(context, inbound_state, origin, Duration::ZERO) {
                 self.add_request(context, (origin, None), Request { cursor: None, ..request });
             }
             let links = list_downstream_links(node, forwarder, origin);
@@ -387,13 +398,14 @@ impl Recalls {
         self.report_changed_origins(node, forwarder);
         self.resume_requests(&mut node.context);
         self.remove_obsolete_recalls(node, forwarder, router);
-        let (context, supply, mut answers) = (&mut node.context, forwarder.get_supply_mut(), Vec::new());
+        let (context, inbound_state, mut answers) =
+            (&mut node.context, forwarder.get_supply_mut(), Vec::new());
         let mut delays = Vec::new();
         for (origin, recalls) in &mut self.recalls {
             let (scope, recall) = (Scope::from(*origin), &mut recalls[0]);
             if context.now < recall.retry_at
                 || !context.budget.has_capacity()
-                || !recall.poll_listing(context, supply, *origin)
+                || !recall.poll_listing(context, inbound_state, *origin)
             {
                 continue;
             }
@@ -412,11 +424,11 @@ impl Recalls {
             let max_age = recall.since.map_or(Duration::MAX, |time| context.now.duration_since(time));
             let (prefix, cursor) = (recall.prefix.clone(), recall.cursor);
             let to_query = |body| Query::new(recall.query_id, scope, body);
-            if *origin == supply.local_origin {
+            if *origin == inbound_state.local_origin {
                 answers.push(to_query(
                     origin_tracks.tombstones.get_log().list_page(context, &prefix, max_age, cursor),
                 ));
-            } else if let Some(slot) = supply.find_upstream_slot(scope) {
+            } else if let Some(slot) = inbound_state.find_upstream_slot(scope) {
                 context.try_send_query(slot, to_query(QueryBody::Recall { prefix, max_age, cursor }).into());
             }
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Gap;
-use super::{Listing, Recall, Recalls, Request, send_prefix_gap};
+use super::{Listing, Recalls, Request, TombstoneQuery, send_prefix_gap};
 use crate::budget::Work;
 use crate::context::Context;
 use crate::limits::{MAX_BATCH_BYTES, MAX_TOMBSTONES};
@@ -58,7 +58,7 @@ impl Losses {
     }
 }
 
-impl Recall {
+impl TombstoneQuery {
     /// Returns the union of the requests that apply to `session`, and need the page that ends at `next_cursor`.
     fn find_request(&self, session: SessionId, next_cursor: u64) -> Option<Request> {
         let requests = [None, Some(session)].into_iter().filter_map(|key| self.requests.get(&key));
@@ -77,8 +77,9 @@ impl Recalls {
         else {
             return;
         };
-        let is_answered =
-            |recall: &mut Recall| recall.query_id == answer.query_id && recall.retry_at > Timestamp::ZERO;
+        let is_answered = |recall: &mut TombstoneQuery| {
+            recall.query_id == answer.query_id && recall.retry_at > Timestamp::ZERO
+        };
         let Some(mut recall) =
             self.recalls.get_mut(&origin).and_then(|recalls| recalls.pop_front_if(is_answered))
         else {

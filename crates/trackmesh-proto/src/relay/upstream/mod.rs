@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 pub(super) use self::pauses::Pauses;
-pub(super) use self::previous::{PreviousUpstream, Verdict};
+pub(super) use self::previous::{CheckResult, PreviousUpstream};
 use self::session_interest::{Mode, SessionInterest};
 use super::demand::Demand;
 use crate::collections::HashMap;
@@ -287,10 +287,10 @@ impl UpstreamSelector {
         context: &mut Context,
         demand: &Demand,
         previous: PreviousUpstream,
-        verdict: Verdict,
+        result: CheckResult,
     ) {
         let (scope, slot) = previous.get_key();
-        if verdict == Verdict::Release {
+        if result == CheckResult::Release {
             self.set_mode(context, demand, scope, slot, None);
             self.events.push_back(UpstreamEvent::Released(scope));
         } else {

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::client::MIN_OVERLOAD_LAG;
 use crate::context::Context;
-use crate::relay::supply::Supply;
+use crate::local_health::MIN_OVERLOAD_LAG;
+use crate::relay::inbound_state::InboundState;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::{Track, TrackId};
@@ -72,19 +72,21 @@ impl Pauses {
     pub fn handle_duplicate(
         &mut self,
         context: &mut Context,
-        supply: &Supply,
+        inbound_state: &InboundState,
         id: TrackId,
         slot: Slot,
         lag: u8,
     ) {
-        if !supply.fan_in.is_publisher(slot) {
-            self.handle_redundant_stream(context, supply, id, slot, lag);
-        } else if lag == 0 && get_next_seq(supply, id, slot) == supply.store[id].head_seq {
+        if !inbound_state.fan_in.is_publisher(slot) {
+            self.handle_redundant_stream(context, inbound_state, id, slot, lag);
+        } else if lag == 0 && get_next_seq(inbound_state, id, slot) == inbound_state.store[id].head_seq {
             // A publisher is never paused. While it keeps up, a neighbour's stream is redundant even if it arrives first.
-            for (slot, _) in
-                supply.fan_in.iter_suppliers(id).filter(|(slot, _)| !supply.fan_in.is_publisher(*slot))
+            for (slot, _) in inbound_state
+                .fan_in
+                .iter_suppliers(id)
+                .filter(|(slot, _)| !inbound_state.fan_in.is_publisher(*slot))
             {
-                self.handle_redundant_stream(context, supply, id, slot, 0);
+                self.handle_redundant_stream(context, inbound_state, id, slot, 0);
             }
         }
     }
@@ -92,25 +94,25 @@ impl Pauses {
     fn handle_redundant_stream(
         &mut self,
         context: &mut Context,
-        supply: &Supply,
+        inbound_state: &InboundState,
         id: TrackId,
         slot: Slot,
         lag: u8,
     ) {
         let (now, lease) = (context.now, context.timers.unusable_timeout);
         let has_lag = Chunk::decode_delay(lag) >= MIN_OVERLOAD_LAG;
-        let source_id = supply.store[id].metadata.source.id;
+        let source_id = inbound_state.store[id].metadata.source.id;
         let is_lasting = self.lasting_sources.get(&source_id).is_some_and(|deadline| now < *deadline)
             && !self.trials.contains(&(id, slot));
         if (has_lag
             || is_lasting
-            || self.extend_duplicate_period(context, supply, id, slot) >= MAX_DUPLICATE_PERIOD)
+            || self.extend_duplicate_period(context, inbound_state, id, slot) >= MAX_DUPLICATE_PERIOD)
             && context.local_health.is_healthy_since(now.saturating_sub(lease))
-            && !self.is_paused(context, supply, id, slot)
-            && has_other_supplier(supply, id, slot)
-            && let Some(seq) = find_first_missing(supply, id, slot)
+            && !self.is_paused(context, inbound_state, id, slot)
+            && has_other_supplier(inbound_state, id, slot)
+            && let Some(seq) = find_first_missing(inbound_state, id, slot)
         {
-            send_pause(context, slot, &supply.store[id], seq, lease);
+            send_pause(context, slot, &inbound_state.store[id], seq, lease);
             self.streams.insert(
                 (id, slot),
                 PausedStream {
@@ -124,7 +126,7 @@ impl Pauses {
             self.trials.remove(&(id, slot));
             context.statistics.increment(Counter::StreamsPaused);
         }
-        self.skip_cached_records(context, supply, id);
+        self.skip_cached_records(context, inbound_state, id);
     }
 
     /// Returns for how long a stream has had duplicates, at intervals shorter than a lease. Time in which the track is idle does
@@ -132,37 +134,37 @@ impl Pauses {
     fn extend_duplicate_period(
         &mut self,
         context: &Context,
-        supply: &Supply,
+        inbound_state: &InboundState,
         id: TrackId,
         slot: Slot,
     ) -> Duration {
         let (now, lease) = (context.now, context.timers.unusable_timeout);
-        let next_seq = get_next_seq(supply, id, slot);
+        let next_seq = get_next_seq(inbound_state, id, slot);
         let (period, end_seq) = self.duplicate_periods.entry((id, slot)).or_insert((now..now, next_seq));
-        let next_record = supply.store[id].log.get(std::mem::replace(end_seq, next_seq));
+        let next_record = inbound_state.store[id].log.get(std::mem::replace(end_seq, next_seq));
         let idle_end = next_record.map_or(period.end, |record| period.end.max(record.get_arrival()));
         *period = if now < idle_end + lease { period.start..now } else { now..now };
         now.duration_since(period.start)
     }
 
-    fn is_paused(&self, context: &Context, supply: &Supply, id: TrackId, slot: Slot) -> bool {
+    fn is_paused(&self, context: &Context, inbound_state: &InboundState, id: TrackId, slot: Slot) -> bool {
         let stream = self.streams.get(&(id, slot));
-        stream.is_some_and(|stream| stream.is_active(context, get_next_seq(supply, id, slot)))
+        stream.is_some_and(|stream| stream.is_active(context, get_next_seq(inbound_state, id, slot)))
     }
 
     /// Moves each running stream of track `id` past the cached records, if its next one arrived [`MIN_OVERLOAD_LAG`] ago.
     /// An origin to which the publisher returns would otherwise send what the other origin has supplied meanwhile.
     #[cold]
-    pub fn skip_cached_records(&mut self, context: &mut Context, supply: &Supply, id: TrackId) {
-        let track = &supply.store[id];
-        for (slot, inbound) in supply.fan_in.iter_suppliers(id) {
+    pub fn skip_cached_records(&mut self, context: &mut Context, inbound_state: &InboundState, id: TrackId) {
+        let track = &inbound_state.store[id];
+        for (slot, inbound) in inbound_state.fan_in.iter_suppliers(id) {
             if track
                 .log
                 .get(inbound.next_seq)
                 .is_some_and(|record| context.now >= record.get_arrival() + MIN_OVERLOAD_LAG)
-                && !supply.fan_in.is_publisher(slot)
-                && !self.is_paused(context, supply, id, slot)
-                && let Some(seq) = find_first_missing(supply, id, slot)
+                && !inbound_state.fan_in.is_publisher(slot)
+                && !self.is_paused(context, inbound_state, id, slot)
+                && let Some(seq) = find_first_missing(inbound_state, id, slot)
                 && self
                     .skips
                     .get(&(id, slot))
@@ -177,20 +179,25 @@ impl Pauses {
 
     /// Renews or ends the pauses of track `id`, which has new records or routes. Returns the scopes that are due to be
     /// reported as overloaded (L8), because a paused stream has no chunks that would show it.
-    pub fn update_track(&mut self, context: &mut Context, supply: &Supply, id: TrackId) -> Vec<Scope> {
-        let (now, lease, track) = (context.now, context.timers.unusable_timeout, &supply.store[id]);
+    pub fn update_track(
+        &mut self,
+        context: &mut Context,
+        inbound_state: &InboundState,
+        id: TrackId,
+    ) -> Vec<Scope> {
+        let (now, lease, track) = (context.now, context.timers.unusable_timeout, &inbound_state.store[id]);
         let is_lagging = Chunk::decode_delay(track.queue_delay) >= MIN_OVERLOAD_LAG;
         let max_duration = if is_lagging { MAX_DURATION_WITH_LAG } else { MAX_DURATION };
         let mut scopes = Vec::new();
         let update_stream = |&(_, slot): &(TrackId, Slot), stream: &mut PausedStream| {
-            let Some(seq) = find_first_missing(supply, id, slot)
-                .filter(|_| stream.is_active(context, get_next_seq(supply, id, slot)))
+            let Some(seq) = find_first_missing(inbound_state, id, slot)
+                .filter(|_| stream.is_active(context, get_next_seq(inbound_state, id, slot)))
             else {
                 return true;
             };
             let has_expired =
                 if stream.has_lag { now >= stream.started_at + max_duration } else { is_lagging };
-            if has_expired || !has_other_supplier(supply, id, slot) {
+            if has_expired || !has_other_supplier(inbound_state, id, slot) {
                 if has_expired && stream.has_lag {
                     self.trials.insert((id, slot));
                 }
@@ -210,7 +217,7 @@ impl Pauses {
                 }
                 // A publisher that moves feeds both origins for a shorter time.
                 if stream.has_lag && now > stream.started_at + lease {
-                    let routes = supply
+                    let routes = inbound_state
                         .fan_in
                         .get_supplier(id, slot)
                         .into_iter()
@@ -219,7 +226,7 @@ impl Pauses {
                         // The edit that stops a former upstream may wait behind this relay's own records.
                         (scope.has_records()
                             && state == RouteState::Live
-                            && supply.upstreams.get_slot(scope) == Some(slot))
+                            && inbound_state.upstreams.get_slot(scope) == Some(slot))
                         .then_some(scope)
                     }));
                 }
@@ -236,10 +243,10 @@ impl Pauses {
     }
 
     /// Ends the reports of the streams from `origin` on the session in `slot`. They stay paused while they are redundant.
-    pub fn stop_reports(&mut self, supply: &Supply, slot: Slot, origin: OriginId) {
+    pub fn stop_reports(&mut self, inbound_state: &InboundState, slot: Slot, origin: OriginId) {
         for ((id, _), stream) in self.streams.iter_mut().filter(|((_, stream_slot), _)| *stream_slot == slot)
         {
-            stream.has_lag &= !supply.fan_in.get_supplier(*id, slot).is_some_and(|inbound| {
+            stream.has_lag &= !inbound_state.fan_in.get_supplier(*id, slot).is_some_and(|inbound| {
                 inbound.routes.iter_active().any(|(scope, _)| scope.get_origin() == Some(origin))
             });
         }
@@ -260,26 +267,30 @@ fn send_pause(context: &mut Context, slot: Slot, track: &Track, seq: Seq, durati
 }
 
 /// Returns the next `seq` in the live stream on the session in `slot`, or [`Seq::MAX`] if that has no route of track `id`.
-fn get_next_seq(supply: &Supply, id: TrackId, slot: Slot) -> Seq {
-    supply.fan_in.get_supplier(id, slot).map_or(Seq::MAX, |inbound| inbound.next_seq)
+fn get_next_seq(inbound_state: &InboundState, id: TrackId, slot: Slot) -> Seq {
+    inbound_state.fan_in.get_supplier(id, slot).map_or(Seq::MAX, |inbound| inbound.next_seq)
 }
 
 /// Returns the first record that is still to come in the live stream on the session in `slot`, and is not cached.
-fn find_first_missing(supply: &Supply, id: TrackId, slot: Slot) -> Option<Seq> {
-    let inbound = supply.fan_in.get_supplier(id, slot).filter(|inbound| inbound.routes.has_live_stream())?;
-    Some(supply.store[id].log.find_next_missing(inbound.next_seq))
+fn find_first_missing(inbound_state: &InboundState, id: TrackId, slot: Slot) -> Option<Seq> {
+    let inbound =
+        inbound_state.fan_in.get_supplier(id, slot).filter(|inbound| inbound.routes.has_live_stream())?;
+    Some(inbound_state.store[id].log.find_next_missing(inbound.next_seq))
 }
 
 /// Returns whether a publisher or an upstream other than the one in `slot` has a live route of track `id`.
 /// The backlog of a previous origin counts too, while it is ahead and has not reached the last known record.
-fn has_other_supplier(supply: &Supply, id: TrackId, slot: Slot) -> bool {
-    let track = &supply.store[id];
+fn has_other_supplier(inbound_state: &InboundState, id: TrackId, slot: Slot) -> bool {
+    let track = &inbound_state.store[id];
     let sends_backlog = |slot| {
         track.head_seq < track.known_end
-            && supply.fan_in.get_supplier(id, slot).is_some_and(|inbound| inbound.next_seq == track.head_seq)
+            && inbound_state
+                .fan_in
+                .get_supplier(id, slot)
+                .is_some_and(|inbound| inbound.next_seq == track.head_seq)
     };
-    let classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
-    classes.flat_map(|class| supply.iter_selected_routes(id, class)).any(|route| {
+    let classes = inbound_state.upstreams.iter_classes().filter(|class| class.has_records());
+    classes.flat_map(|class| inbound_state.iter_selected_routes(id, class)).any(|route| {
         route.slot != slot
             && (route.state == RouteState::Live
                 || route.state.has_live_records() && sends_backlog(route.slot))

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::fan_out::FanOut;
-use crate::relay::supply::Supply;
+use crate::relay::inbound_state::InboundState;
 use crate::responder::{Cursor, TrackProvider};
 use crate::routing::Upstream;
 use crate::slot::Slot;
@@ -36,7 +36,7 @@ pub(in crate::relay) struct PreviousUpstream {
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(in crate::relay) enum Verdict {
+pub(in crate::relay) enum CheckResult {
     Keep,
     Release,
 }
@@ -79,11 +79,11 @@ impl PreviousUpstream {
     pub fn check(
         &mut self,
         context: &mut Context,
-        supply: &Supply,
+        inbound_state: &InboundState,
         fan_out: &FanOut,
         is_listing_advancing: bool,
-    ) -> Verdict {
-        let is_unreachable = supply.upstreams.get_upstream(self.scope) == Upstream::Unreachable;
+    ) -> CheckResult {
+        let is_unreachable = inbound_state.upstreams.get_upstream(self.scope) == Upstream::Unreachable;
         let timeout = if is_unreachable && self.is_loop_free {
             context.timers.retention
         } else if is_unreachable {
@@ -93,12 +93,12 @@ impl PreviousUpstream {
             context.timers.close_timeout
         };
         let has_timed_out = context.now >= self.renewed_at + timeout;
-        let prefixes = supply.upstreams.get_interest(self.slot).get_requested(self.scope);
+        let prefixes = inbound_state.upstreams.get_interest(self.slot).get_requested(self.scope);
         for prefix in
             prefixes.iter_range(&self.unsynced_paths).take_while(|_| !has_timed_out || is_listing_advancing)
         {
             self.unsynced_paths.start = prefix.clone();
-            if !supply.is_synced(self.scope, prefix) {
+            if !inbound_state.is_synced(self.scope, prefix) {
                 return self.schedule_check(context);
             }
             if !context.budget.has_capacity() {
@@ -109,7 +109,7 @@ impl PreviousUpstream {
         while !self.unchecked_paths.is_empty() && !prefixes.is_empty() {
             if !context.budget.has_capacity() {
                 context.schedule_work(self.timer);
-                return Verdict::Keep;
+                return CheckResult::Keep;
             }
             let start = &self.unchecked_paths.start;
             let Some(prefix) =
@@ -117,7 +117,7 @@ impl PreviousUpstream {
             else {
                 break;
             };
-            let (ids, end) = supply
+            let (ids, end) = inbound_state
                 .store
                 .get_index()
                 .list_slice(self.scope, start.max(prefix).clone()..prefix.to_upper_bound());
@@ -125,7 +125,7 @@ impl PreviousUpstream {
             context.budget.spend(Work::Visit, 2 + ids.len());
             // A repair is stored before the newest segment.
             let get_last_write = |id: TrackId| {
-                supply.store[id]
+                inbound_state.store[id]
                     .log
                     .iter_segments()
                     .map(|segment| segment.written_at)
@@ -133,8 +133,10 @@ impl PreviousUpstream {
                     .unwrap_or_default()
             };
             let is_needed = |id: TrackId| match has_timed_out {
-                true => self.is_exclusive(supply, id) && context.now < get_last_write(id) + timeout,
-                false => self.is_exclusive(supply, id) || self.awaits_repair(supply, fan_out, id),
+                true => self.is_exclusive(inbound_state, id) && context.now < get_last_write(id) + timeout,
+                false => {
+                    self.is_exclusive(inbound_state, id) || self.awaits_repair(inbound_state, fan_out, id)
+                }
             };
             if let Some(id) = ids.into_iter().find(|id| is_needed(*id)) {
                 if has_timed_out {
@@ -143,37 +145,40 @@ impl PreviousUpstream {
                 return self.schedule_check(context);
             }
         }
-        Verdict::Release
+        CheckResult::Release
     }
 
-    fn schedule_check(&mut self, context: &mut Context) -> Verdict {
+    fn schedule_check(&mut self, context: &mut Context) -> CheckResult {
         context.start_timer(
             self.timer,
             (context.now.duration_since(self.started_at) / 8).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL),
         );
         self.unchecked_paths.start = Prefix::root();
-        Verdict::Keep
+        CheckResult::Keep
     }
 
     /// Returns whether a track has an active route on the session, and none from a publisher or from
     /// the upstream of any origin.
-    fn is_exclusive(&self, supply: &Supply, id: TrackId) -> bool {
-        supply.fan_in.get_supplier(id, self.slot).is_some_and(|inbound| inbound.routes.is_active(self.scope))
-            && supply.iter_selected_routes(id, self.scope.get_class()).all(|route| {
-                supply.upstreams.get_upstream(route.origin.into()) == Upstream::Unreachable
+    fn is_exclusive(&self, inbound_state: &InboundState, id: TrackId) -> bool {
+        inbound_state
+            .fan_in
+            .get_supplier(id, self.slot)
+            .is_some_and(|inbound| inbound.routes.is_active(self.scope))
+            && inbound_state.iter_selected_routes(id, self.scope.get_class()).all(|route| {
+                inbound_state.upstreams.get_upstream(route.origin.into()) == Upstream::Unreachable
                     || (route.scope != self.scope && route.state == RouteState::Detached)
             })
     }
 
     /// Returns whether a reader lacks a record that the upstream's live stream has passed.
-    fn awaits_repair(&self, supply: &Supply, fan_out: &FanOut, id: TrackId) -> bool {
-        let Some((slot, inbound)) = supply.get_upstream_track(id, self.scope) else { return false };
+    fn awaits_repair(&self, inbound_state: &InboundState, fan_out: &FanOut, id: TrackId) -> bool {
+        let Some((slot, inbound)) = inbound_state.get_upstream_track(id, self.scope) else { return false };
         let is_blocked = |cursor: &Cursor| {
             cursor.routes.has_live_stream()
                 && cursor.next_seq < inbound.next_seq
-                && supply.store[id].log.get(cursor.next_seq).is_none()
+                && inbound_state.store[id].log.get(cursor.next_seq).is_none()
         };
-        supply.fan_in[slot].is_fetching(id)
+        inbound_state.fan_in[slot].is_fetching(id)
             || fan_out.iter_readers(id).any(|(_, cursor)| cursor.has_fetches || is_blocked(cursor))
     }
 }

@@ -3,7 +3,7 @@
 use super::network::Network;
 use super::{from_millis, get_metric, parse_path};
 use crate::routing::claims::MAX_CLAIMS;
-use crate::routing::cover::EXPIRY_INTERVAL;
+use crate::routing::local_claims::EXPIRY_INTERVAL;
 use crate::routing::neighbour_table::BATCH_DELAY;
 use crate::routing::replication::MAX_PUSH_BURST;
 use crate::routing::{RoutingEvent, Upstream};

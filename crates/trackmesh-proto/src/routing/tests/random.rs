@@ -9,7 +9,7 @@ use strum::VariantArray;
 use super::network::Network;
 use super::{from_millis, get_metric};
 use crate::routing::Router;
-use crate::routing::cover::EXPIRY_INTERVAL;
+use crate::routing::local_claims::EXPIRY_INTERVAL;
 use crate::routing::metrics::Counter;
 use crate::routing::upstream::{FORGET_DELAY, STALL_RETURN_DELAY};
 use crate::{SessionId, Timestamp};

@@ -5,21 +5,21 @@ use crate::context::Context;
 use crate::store::TrackId;
 use crate::subscriber::delivery::LossExtent;
 use crate::subscriber::epochs::Progress;
-use crate::subscriber::feed::Feed;
+use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::{EndReason, Timestamp};
 
 impl Subscriber {
     /// Follows the withdrawal of the denied epoch `id`.
-    pub(super) fn handle_denial(&mut self, feed: &Feed, id: TrackId) {
-        let track = &feed[id];
+    pub(super) fn handle_denial(&mut self, inbound_tracks: &InboundTracks, id: TrackId) {
+        let track = &inbound_tracks[id];
         if self.subscriptions[&id].is_delivering() {
-            self.end_delivery(feed, id, EndReason::Denied);
+            self.end_delivery(inbound_tracks, id, EndReason::Denied);
             // Only the epochs that are known now get this time. A later one may be from a relay that has forgotten the denial.
             let time = self.tombstones.get_delivered_until(&track.path);
             self.tombstones.remove_delivered_until(&track.path, track.epoch);
-            for other in feed.get_store().get_index().iter_epochs(&track.path) {
+            for other in inbound_tracks.get_store().get_index().iter_epochs(&track.path) {
                 if let Some(subscription) =
-                    self.subscriptions.get_mut(&other).filter(|_| !feed[other].is_denied)
+                    self.subscriptions.get_mut(&other).filter(|_| !inbound_tracks[other].is_denied)
                 {
                     subscription.min_switch_time = time;
                 }
@@ -33,12 +33,12 @@ impl Subscriber {
     /// Follows the return of epoch `id`, if it was denied. It starts in the past only if its `first_allowed` is from the
     /// lift of that denial, because nothing else bounds that start. Otherwise a gap names the groups that it omits.
     #[inline]
-    pub(super) fn review_lift(&mut self, context: &Context, feed: &Feed, id: TrackId) {
-        let track = &feed[id];
+    pub(super) fn reconcile_lift(&mut self, context: &Context, inbound_tracks: &InboundTracks, id: TrackId) {
+        let track = &inbound_tracks[id];
         let Some(min_lift_seq) = self.tombstones.remove_denial(&track.path, track.epoch) else { return };
         if track.metadata.first_allowed.seq >= min_lift_seq {
             self.get_subscription(id).min_switch_time = Some(Timestamp::ZERO);
-        } else if self.find_delivered_until(context, feed, id).is_none()
+        } else if self.find_delivered_until(context, inbound_tracks, id).is_none()
             && let Progress::Superseded(delivery) = &mut self.get_subscription(id).progress
         {
             delivery.loss.get_or_insert(LossExtent::Unknown { retry_at: Timestamp::ZERO });

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::store::TrackId;
 use crate::subscriber::delivery::Delivery;
 use crate::subscriber::epochs::Progress;
-use crate::subscriber::feed::Feed;
+use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::timer::Timer;
 use crate::wire::JoinPoint;
 use crate::{EndReason, Timestamp};
@@ -16,39 +16,56 @@ use crate::{EndReason, Timestamp};
 impl Subscriber {
     /// Returns whether epoch `id` is superseded, and had ended with undelivered frames by the time from which its
     /// successor has continued the path. They had waited on its publisher's link, where no subscriber can see them.
-    pub(super) fn has_unreplaced_tail(&self, now: Timestamp, feed: &Feed, id: TrackId) -> bool {
-        let track = &feed[id];
-        feed.get_max_lag().is_none()
+    pub(super) fn has_unreplaced_tail(
+        &self,
+        now: Timestamp,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+    ) -> bool {
+        let track = &inbound_tracks[id];
+        inbound_tracks.get_max_lag().is_none()
             && self.subscriptions[&id].find_superseded_tail(track).is_some_and(|delivery| {
                 track.get_join_time(now) <= delivery.delivered_until + MAX_SKIPPED_TIME
             })
     }
 
     /// Returns when the missing records of the ended epoch `id` are given up.
-    pub(super) fn get_insertion_deadline(&self, context: &Context, feed: &Feed, id: TrackId) -> Timestamp {
+    pub(super) fn get_insertion_deadline(
+        &self,
+        context: &Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+    ) -> Timestamp {
         let subscription = &self.subscriptions[&id];
         subscription
-            .get_tail_expiry(context, &feed[id])
+            .get_tail_expiry(context, &inbound_tracks[id])
             .max(subscription.state_changed_at + context.timers.close_timeout)
     }
 
     /// Delivers or starts one unreplaced tail of the path of track `id`. Returns false if there is none yet.
     /// It follows only an epoch that ran beside it.
-    pub(super) fn try_insert_tail(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        let (now, epochs) = (context.now, self.get_epochs(feed, id));
+    pub(super) fn try_insert_tail(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) -> bool {
+        let (now, epochs) = (context.now, self.get_epochs(inbound_tracks, id));
         let current = epochs.find_current();
         let follows_concurrent_epoch = |tail: TrackId| {
-            let ended_at = feed[tail].get_join_time(now);
+            let ended_at = inbound_tracks[tail].get_join_time(now);
             match current {
-                Some(current) => feed[current].get_epoch_start().is_before(ended_at),
-                None => (epochs.iter_latest_starts().chain(self.tombstones.get_latest_start(&feed[id].path)))
-                    .all(|start| start.is_before(ended_at)),
+                Some(current) => inbound_tracks[current].get_epoch_start().is_before(ended_at),
+                None => (epochs
+                    .iter_latest_starts()
+                    .chain(self.tombstones.get_latest_start(&inbound_tracks[id].path)))
+                .all(|start| start.is_before(ended_at)),
             }
         };
-        let tail = epochs
-            .iter_superseded_tails()
-            .find(|tail| self.has_unreplaced_tail(now, feed, *tail) && follows_concurrent_epoch(*tail));
-        tail.is_some_and(|tail| self.try_insert_epoch(context, feed, current, tail))
+        let tail = epochs.iter_superseded_tails().find(|tail| {
+            self.has_unreplaced_tail(now, inbound_tracks, *tail) && follows_concurrent_epoch(*tail)
+        });
+        tail.is_some_and(|tail| self.try_insert_epoch(context, inbound_tracks, current, tail))
     }
 
     /// Switches from `current` to the ended epoch `id` and back, in one step. Returns false while its records are fetched.
@@ -56,7 +73,7 @@ impl Subscriber {
     pub(super) fn try_insert_epoch(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         current: Option<TrackId>,
         id: TrackId,
     ) -> bool {
@@ -67,31 +84,31 @@ impl Subscriber {
             }
             progress => unreachable!("`progress` is {progress:?}, expected a due, lost or superseded epoch"),
         };
-        let end_seq = feed[id].known_end.max(feed[id].join.seq);
-        let is_ready = feed.fetch_range(context, id, first_seq..end_seq)
-            || context.now >= self.get_insertion_deadline(context, feed, id);
-        let starts_incomplete = feed.get_availability(id).to_announced_state().is_some()
-            && (current.is_none() || !feed.has_prefetch_capacity(context));
+        let end_seq = inbound_tracks[id].known_end.max(inbound_tracks[id].join.seq);
+        let is_ready = inbound_tracks.fetch_range(context, id, first_seq..end_seq)
+            || context.now >= self.get_insertion_deadline(context, inbound_tracks, id);
+        let starts_incomplete = inbound_tracks.get_availability(id).to_announced_state().is_some()
+            && (current.is_none() || !inbound_tracks.has_prefetch_capacity(context));
         if !(is_ready || starts_incomplete)
             || current.is_some_and(|current| self.is_recovering_stalls(current))
         {
             context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
             return false;
         }
-        current.inspect(|current| self.end_delivery(feed, *current, EndReason::Superseded));
-        let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
+        current.inspect(|current| self.end_delivery(inbound_tracks, *current, EndReason::Superseded));
+        let (now, track, queue) = (context.now, &inbound_tracks[id], &mut self.queue);
         let progress = &mut self.subscriptions.get_mut(&id).expect("the caller found it").progress;
         let delivery = progress.try_resume(now, track, start, queue);
         *progress =
             Progress::Delivering(delivery.unwrap_or_else(|| Delivery::start(now, track, start, queue)));
         if is_ready {
-            self.abandon_delivery(context, feed, id, EndReason::Finished);
+            self.abandon_delivery(context, inbound_tracks, id, EndReason::Finished);
             current.inspect(|current| self.resume_delivery(now, *current));
         } else {
             current.inspect(|current| self.get_subscription(*current).progress.suspend_delivery());
         }
-        self.review_epoch(context, feed, id);
-        current.inspect(|current| self.review_epoch(context, feed, *current));
+        self.reconcile_epoch(context, inbound_tracks, id);
+        current.inspect(|current| self.reconcile_epoch(context, inbound_tracks, *current));
         true
     }
 }

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::store::TrackId;
 use crate::subscriber::delivery::LossExtent;
 use crate::subscriber::epochs::{Progress, Subscription};
-use crate::subscriber::feed::Feed;
+use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, SeekTarget};
 
@@ -16,7 +16,12 @@ const QUERY_ID_OFFSET: u64 = 1 << 60;
 
 impl Subscriber {
     /// Asks for the group of the lost epoch `id` that was open when the delivered epoch began to replace it.
-    pub(super) fn request_loss_extent(&mut self, context: &mut Context, feed: &Feed, id: TrackId) {
+    pub(super) fn request_loss_extent(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+    ) {
         // An origin would answer for a detached epoch, without the records of its break.
         let Subscription {
             progress: Progress::Superseded(delivery),
@@ -28,7 +33,8 @@ impl Subscriber {
             return;
         };
         let Some(LossExtent::Unknown { mut retry_at }) = delivery.loss else { return };
-        let Some((slot, current)) = feed.find_supplier(id).zip(self.get_epochs(feed, id).find_current())
+        let Some((slot, current)) =
+            inbound_tracks.find_supplier(id).zip(self.get_epochs(inbound_tracks, id).find_current())
         else {
             return;
         };
@@ -36,7 +42,11 @@ impl Subscriber {
             retry_at = context.now + SEEK_RETRY_INTERVAL;
             let target =
                 SeekTarget::Age(context.now.duration_since(self.subscriptions[&current].delivered_since));
-            let body = QueryBody::Seek { path: feed[id].path.clone(), epoch: feed[id].epoch, target };
+            let body = QueryBody::Seek {
+                path: inbound_tracks[id].path.clone(),
+                epoch: inbound_tracks[id].epoch,
+                target,
+            };
             context.try_send_message(
                 slot,
                 Query::new(QUERY_ID_OFFSET + context.now.as_micros(), Scope::ANY, body).into(),
@@ -49,7 +59,12 @@ impl Subscriber {
     }
 
     /// Handles an answer about track `id`. Returns false if its question was not for the extent of a loss.
-    pub(super) fn handle_loss_answer(&mut self, feed: &Feed, id: TrackId, answer: &Query) -> bool {
+    pub(super) fn handle_loss_answer(
+        &mut self,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+        answer: &Query,
+    ) -> bool {
         let Some(sent_at) =
             answer.query_id.checked_sub(QUERY_ID_OFFSET).filter(|micros| *micros < QUERY_ID_OFFSET)
         else {
@@ -72,7 +87,7 @@ impl Subscriber {
                     delivery.loss = Some(LossExtent::BeforeGroup(0))
                 }
                 QueryBody::History { expired_start: Some(start), .. } | QueryBody::Position { start, .. } => {
-                    delivery.limit_loss(*start, feed[id].join)
+                    delivery.limit_loss(*start, inbound_tracks[id].join)
                 }
                 _ => {}
             }

@@ -20,7 +20,7 @@ use crate::stall_detector::MIN_PAST_STALL;
 use crate::store::TrackId;
 use crate::subscriber::delivery::{Delivery, HolePolicy};
 use crate::subscriber::epochs::Progress;
-use crate::subscriber::feed::Feed;
+use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::timer::Timer;
 use crate::wire::{JoinPoint, Query};
 use crate::{EndReason, GapReason, Seq, Timestamp};
@@ -83,11 +83,16 @@ impl MissedStalls {
 }
 
 /// Iterates over some epochs of the path of track `id` that belong to other sources.
-fn iter_backups(feed: &Feed, id: TrackId) -> impl Iterator<Item = TrackId> {
-    let epochs = feed.get_store().get_index().iter_epochs(&feed[id].path).take(MAX_SEARCHED_EPOCHS);
-    let source = feed[id].metadata.source;
+fn iter_backups(inbound_tracks: &InboundTracks, id: TrackId) -> impl Iterator<Item = TrackId> {
+    let epochs = inbound_tracks
+        .get_store()
+        .get_index()
+        .iter_epochs(&inbound_tracks[id].path)
+        .take(MAX_SEARCHED_EPOCHS);
+    let source = inbound_tracks[id].metadata.source;
     epochs.filter(move |other| {
-        feed[*other].metadata.source < source || feed[*other].metadata.source.id != source.id
+        inbound_tracks[*other].metadata.source < source
+            || inbound_tracks[*other].metadata.source.id != source.id
     })
 }
 
@@ -95,18 +100,22 @@ fn iter_backups(feed: &Feed, id: TrackId) -> impl Iterator<Item = TrackId> {
 /// they are its backups only for a `period` before its start.
 fn iter_running_predecessors(
     now: Timestamp,
-    feed: &Feed,
+    inbound_tracks: &InboundTracks,
     id: TrackId,
     period: &Range<Timestamp>,
 ) -> impl Iterator<Item = TrackId> {
-    let precedes_start = period.end <= now.saturating_sub(feed[id].get_age(now));
-    let epochs = feed.get_store().get_index().iter_epochs(&feed[id].path).take(MAX_SEARCHED_EPOCHS);
+    let precedes_start = period.end <= now.saturating_sub(inbound_tracks[id].get_age(now));
+    let epochs = inbound_tracks
+        .get_store()
+        .get_index()
+        .iter_epochs(&inbound_tracks[id].path)
+        .take(MAX_SEARCHED_EPOCHS);
     epochs.filter(move |other| {
         precedes_start
-            && feed[*other].metadata.source == feed[id].metadata.source
-            && feed[*other].get_rank() < feed[id].get_rank()
-            && !feed[*other].is_ended
-            && feed.get_availability(*other) >= Availability::Stalled
+            && inbound_tracks[*other].metadata.source == inbound_tracks[id].metadata.source
+            && inbound_tracks[*other].get_rank() < inbound_tracks[id].get_rank()
+            && !inbound_tracks[*other].is_ended
+            && inbound_tracks.get_availability(*other) >= Availability::Stalled
     })
 }
 
@@ -115,20 +124,20 @@ impl Subscriber {
     pub(super) fn start_stall_recovery(
         &mut self,
         context: &Context,
-        feed: &Feed,
+        inbound_tracks: &InboundTracks,
         id: TrackId,
         awaits_routes: bool,
     ) {
         let subscription = &self.subscriptions[&id];
         // The break may have begun before the first record of this delivery.
-        let switched_at = self.tombstones.get_delivered_until(&feed[id].path).unwrap_or_default();
+        let switched_at = self.tombstones.get_delivered_until(&inbound_tracks[id].path).unwrap_or_default();
         let start_time = subscription.get_delivered_until().max(switched_at);
-        if feed[id].path_id.is_some()
-            && feed.get_max_lag().is_none()
+        if inbound_tracks[id].path_id.is_some()
+            && inbound_tracks.get_max_lag().is_none()
             && subscription.is_delivering()
             && start_time > Timestamp::ZERO
             && context.now >= start_time + MIN_PAST_STALL
-            && iter_backups(feed, id).next().is_some()
+            && iter_backups(inbound_tracks, id).next().is_some()
         {
             // Its questions may have been lost.
             self.missed_stalls
@@ -155,10 +164,15 @@ impl Subscriber {
 
     /// Precedes the delivery of the records of epoch `id` that have just arrived. The first after a stall would advance
     /// `delivered_until` past that stall, long before the route shows its end.
-    pub(super) fn check_stall_end(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+    pub(super) fn check_stall_end(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) {
         let (now, Some(subscription)) = (context.now, self.subscriptions.get_mut(&id)) else { return };
         let Progress::Delivering(delivery) = &subscription.progress else { return };
-        if subscription.state != Availability::Stalled || !delivery.has_live_record(&feed[id]) {
+        if subscription.state != Availability::Stalled || !delivery.has_live_record(&inbound_tracks[id]) {
             return;
         }
         let previous_arrival = std::mem::replace(&mut subscription.stalled_arrival_at, now);
@@ -166,19 +180,20 @@ impl Subscriber {
         if now < previous_arrival + MIN_PAST_STALL || delivery.max_delivered_until.is_some() {
             return;
         }
-        if let Some(start_time) = self.find_recovery_start(context, feed, id)
-            && self.needs_listing(now, feed, id, start_time)
+        if let Some(start_time) = self.find_recovery_start(context, inbound_tracks, id)
+            && self.needs_listing(now, inbound_tracks, id, start_time)
         {
             // Only a backup that would otherwise be delivered late is worth a pause.
             let stall = Stall { period: start_time..now, ..Stall::default() };
-            if self.missed_stalls.contains_key(&id) || self.has_backup(now, feed, id, &stall, MIN_PAST_STALL)
+            if self.missed_stalls.contains_key(&id)
+                || self.has_backup(now, inbound_tracks, id, &stall, MIN_PAST_STALL)
             {
                 self.request_listing(now, id, start_time);
             } else {
                 self.missed_stalls
                     .insert(id, MissedStalls { is_background: true, ..MissedStalls::new(now, start_time) });
             }
-            self.advance_stall_recovery(context, feed, id);
+            self.advance_stall_recovery(context, inbound_tracks, id);
         }
     }
 
@@ -186,7 +201,7 @@ impl Subscriber {
     pub(super) fn start_backlog_recovery(
         &mut self,
         context: &Context,
-        feed: &Feed,
+        inbound_tracks: &InboundTracks,
         id: TrackId,
         start: JoinPoint,
     ) {
@@ -195,82 +210,112 @@ impl Subscriber {
             Progress::Due(due_start) => due_start.seq.min(start.seq),
             Progress::Lost(delivery) => delivery.get_cursor(),
             // Its publisher may be unreachable, and its next record starts a recovery.
-            Progress::Superseded(delivery) if feed.get_availability(id) == Availability::Stalled => {
+            Progress::Superseded(delivery)
+                if inbound_tracks.get_availability(id) == Availability::Stalled =>
+            {
                 delivery.get_cursor().max(start.seq)
             }
             _ => start.seq,
         };
-        if let Some(time) = self.find_recovery_start(context, feed, id)
-            && feed[id].known_end > start_seq + 1
-            && self.needs_listing(context.now, feed, id, time)
+        if let Some(time) = self.find_recovery_start(context, inbound_tracks, id)
+            && inbound_tracks[id].known_end > start_seq + 1
+            && self.needs_listing(context.now, inbound_tracks, id, time)
         {
-            let awaits_routes = self.has_long_backlog(context.now, feed, id, time);
+            let awaits_routes = self.has_long_backlog(context.now, inbound_tracks, id, time);
             self.missed_stalls
                 .insert(id, MissedStalls { awaits_routes, ..MissedStalls::new(context.now, time) });
         }
     }
 
     /// Returns the time from which the path of epoch `id` needs a backup for each stall.
-    fn find_recovery_start(&self, context: &Context, feed: &Feed, id: TrackId) -> Option<Timestamp> {
-        feed[id].path_id.filter(|_| feed.get_max_lag().is_none())?;
-        self.find_delivered_until(context, feed, id).or_else(|| self.coverage.get_start(&feed[id].path))
+    fn find_recovery_start(
+        &self,
+        context: &Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+    ) -> Option<Timestamp> {
+        inbound_tracks[id].path_id.filter(|_| inbound_tracks.get_max_lag().is_none())?;
+        self.find_delivered_until(context, inbound_tracks, id)
+            .or_else(|| self.coverage.get_start(&inbound_tracks[id].path))
     }
 
     /// Returns whether epoch `id` may have stalled since `start_time`, while another source may have been sending.
-    fn needs_listing(&self, now: Timestamp, feed: &Feed, id: TrackId, start_time: Timestamp) -> bool {
+    fn needs_listing(
+        &self,
+        now: Timestamp,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+        start_time: Timestamp,
+    ) -> bool {
         let is_unfinished =
             |other| self.subscriptions.get(&other).is_some_and(|other| !other.progress.is_final());
         (self.subscriptions[&id].may_have_resumed(now, start_time)
-            && iter_backups(feed, id).any(is_unfinished))
-            || self.has_long_backlog(now, feed, id, start_time)
+            && iter_backups(inbound_tracks, id).any(is_unfinished))
+            || self.has_long_backlog(now, inbound_tracks, id, start_time)
     }
 
     /// Returns whether `start_time` is too long ago for a live switch, and epoch `id` may have a backup since then.
-    fn has_long_backlog(&self, now: Timestamp, feed: &Feed, id: TrackId, start_time: Timestamp) -> bool {
-        self.has_backup(now, feed, id, &Stall::new(Seq::ZERO, start_time..now), 2 * MIN_PAST_STALL)
+    fn has_long_backlog(
+        &self,
+        now: Timestamp,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+        start_time: Timestamp,
+    ) -> bool {
+        self.has_backup(now, inbound_tracks, id, &Stall::new(Seq::ZERO, start_time..now), 2 * MIN_PAST_STALL)
     }
 
     /// Returns whether `stall` exceeds `min_duration`, and a backup of epoch `id` may have records from it.
     fn has_backup(
         &self,
         now: Timestamp,
-        feed: &Feed,
+        inbound_tracks: &InboundTracks,
         id: TrackId,
         stall: &Stall,
         min_duration: Duration,
     ) -> bool {
         stall.period.start + min_duration < stall.period.end
-            && (self.find_backup(now, feed, id, stall).is_some()
-                || self.iter_cut_off_backups(now, feed, id, stall).next().is_some())
+            && (self.find_backup(now, inbound_tracks, id, stall).is_some()
+                || self.iter_cut_off_backups(now, inbound_tracks, id, stall).next().is_some())
     }
 
     /// Precedes the delivery of epoch `id` from its first record. Returns whether a backup goes first, for the time
     /// from the end of the path's delivery to that record.
-    pub(super) fn start_restart_recovery(&mut self, context: &Context, feed: &Feed, id: TrackId) -> bool {
-        let (now, started_at) = (context.now, context.now.saturating_sub(feed[id].get_age(context.now)));
-        let Some(delivered_until) = self.find_recovery_start(context, feed, id) else { return false };
+    pub(super) fn start_restart_recovery(
+        &mut self,
+        context: &Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+    ) -> bool {
+        let (now, started_at) =
+            (context.now, context.now.saturating_sub(inbound_tracks[id].get_age(context.now)));
+        let Some(delivered_until) = self.find_recovery_start(context, inbound_tracks, id) else {
+            return false;
+        };
         let restart = Stall {
-            round_trip: Duration::from_millis(feed[id].max_start_error_ms.into()),
-            ..Stall::new(feed[id].metadata.first_allowed.seq, delivered_until..started_at)
+            round_trip: Duration::from_millis(inbound_tracks[id].max_start_error_ms.into()),
+            ..Stall::new(inbound_tracks[id].metadata.first_allowed.seq, delivered_until..started_at)
         };
         let start_time = delivered_until.max(started_at);
-        let stalls = match self.find_delivered_until(context, feed, id) {
-            Some(_) if self.has_backup(now, feed, id, &restart, context.timers.unusable_timeout) => {
+        let stalls = match self.find_delivered_until(context, inbound_tracks, id) {
+            Some(_)
+                if self.has_backup(now, inbound_tracks, id, &restart, context.timers.unusable_timeout) =>
+            {
                 Some(VecDeque::from([restart]))
             }
             Some(_) => {
-                self.unreplaced_stalls.insert(context, &feed[id].path, restart);
+                self.unreplaced_stalls.insert(context, &inbound_tracks[id].path, restart);
                 None
             }
             None => None,
         };
         // The epoch may have stalled since its start.
-        let may_have_stalled = self.needs_listing(now, feed, id, start_time);
+        let may_have_stalled = self.needs_listing(now, inbound_tracks, id, start_time);
         if stalls.is_none() && !may_have_stalled {
             return false;
         }
         let next_start_time = (stalls.is_some() && may_have_stalled).then_some(start_time);
-        let awaits_routes = self.has_long_backlog(now, feed, id, start_time);
+        let awaits_routes = self.has_long_backlog(now, inbound_tracks, id, start_time);
         self.missed_stalls.insert(
             id,
             MissedStalls { stalls, next_start_time, awaits_routes, ..MissedStalls::new(now, start_time) },
@@ -282,11 +327,11 @@ impl Subscriber {
     pub(super) fn handle_stall_answer(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         id: TrackId,
         answer: &Query,
     ) -> bool {
-        let (now, Some(current)) = (context.now, self.get_epochs(feed, id).find_current()) else {
+        let (now, Some(current)) = (context.now, self.get_epochs(inbound_tracks, id).find_current()) else {
             return false;
         };
         match self.missed_stalls.get_mut(&current) {
@@ -311,15 +356,20 @@ impl Subscriber {
                     (recovery.stalls, recovery.step) = (Some(stalls), Step::new(now));
                 }
             }
-            _ if self.unreplaced_stalls.handle_answer(now, feed, id, answer) => {}
+            _ if self.unreplaced_stalls.handle_answer(now, inbound_tracks, id, answer) => {}
             _ => return false,
         }
-        self.reconcile_epochs(context, feed, current);
+        self.reconcile_epochs(context, inbound_tracks, current);
         true
     }
 
     /// Takes the steps of the recovery of epoch `id` that are possible, and limits its delivery accordingly.
-    pub(super) fn advance_stall_recovery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+    pub(super) fn advance_stall_recovery(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) {
         let Some(mut recovery) = self.missed_stalls.remove(&id) else { return };
         loop {
             if recovery.stalls.as_ref().is_some_and(VecDeque::is_empty)
@@ -338,7 +388,7 @@ impl Subscriber {
             let Some(limit) = delivery.limit else {
                 // A late answer still shows the stalls that the delivery has passed.
                 if stall.is_none() && context.now < recovery.step.started_at + context.timers.retention {
-                    recovery.step.send_seeks(context, feed, id, &[recovery.start_time]);
+                    recovery.step.send_seeks(context, inbound_tracks, id, &[recovery.start_time]);
                     context.timer_table.set_if_earlier(
                         Timer::Track(id),
                         recovery.step.retry_at.max(context.now + REVIEW_INTERVAL),
@@ -347,11 +397,11 @@ impl Subscriber {
                 }
                 return;
             };
-            self.advance_delivery(context, feed, id);
+            self.advance_delivery(context, inbound_tracks, id);
             // The records after the limit are fetched meanwhile, because they would expire.
-            let missing_seq = feed[id].log.find_next_missing(limit.max(cursor));
-            if missing_seq < feed[id].known_end {
-                feed.resolve_missing(context, id, missing_seq..Seq::MAX, false);
+            let missing_seq = inbound_tracks[id].log.find_next_missing(limit.max(cursor));
+            if missing_seq < inbound_tracks[id].known_end {
+                inbound_tracks.resolve_missing(context, id, missing_seq..Seq::MAX, false);
             }
             let remainders = match stall.flatten() {
                 // A delivery that has passed a stall goes back for it only if much of it is unreplaced.
@@ -361,13 +411,17 @@ impl Subscriber {
                     Some(Vec::new())
                 }
                 // No record of this epoch would follow the backup's older ones.
-                Some(stall) if limit < cursor && cursor >= feed[id].known_end && !feed[id].is_ended => {
-                    self.unreplaced_stalls.insert(context, &feed[id].path, stall);
+                Some(stall)
+                    if limit < cursor
+                        && cursor >= inbound_tracks[id].known_end
+                        && !inbound_tracks[id].is_ended =>
+                {
+                    self.unreplaced_stalls.insert(context, &inbound_tracks[id].path, stall);
                     Some(Vec::new())
                 }
-                Some(stall) => self.try_replace_stall(context, feed, id, &mut recovery.step, stall),
+                Some(stall) => self.try_replace_stall(context, inbound_tracks, id, &mut recovery.step, stall),
                 None => {
-                    recovery.step.send_seeks(context, feed, id, &[recovery.start_time]);
+                    recovery.step.send_seeks(context, inbound_tracks, id, &[recovery.start_time]);
                     None
                 }
             };
@@ -377,10 +431,10 @@ impl Subscriber {
             };
             let (remainders, unreplaced): (Vec<_>, Vec<_>) = remainders
                 .into_iter()
-                .partition(|stall| self.has_backup(context.now, feed, id, stall, MIN_REMAINDER));
+                .partition(|stall| self.has_backup(context.now, inbound_tracks, id, stall, MIN_REMAINDER));
             unreplaced
                 .into_iter()
-                .for_each(|stall| self.unreplaced_stalls.insert(context, &feed[id].path, stall));
+                .for_each(|stall| self.unreplaced_stalls.insert(context, &inbound_tracks[id].path, stall));
             *stalls = remainders.into_iter().chain(stalls.drain(1..)).collect();
             recovery.step = Step::new(context.now);
         }
@@ -395,13 +449,18 @@ impl Subscriber {
     pub(super) fn find_backup(
         &self,
         now: Timestamp,
-        feed: &Feed,
+        inbound_tracks: &InboundTracks,
         id: TrackId,
         Stall { next_seq, period, excluded_ids, .. }: &Stall,
     ) -> Option<TrackId> {
-        let backups = iter_backups(feed, id).chain(iter_running_predecessors(now, feed, id, period));
+        let backups = iter_backups(inbound_tracks, id).chain(iter_running_predecessors(
+            now,
+            inbound_tracks,
+            id,
+            period,
+        ));
         let backups = backups.filter(|other| {
-            let (track, Some(subscription)) = (&feed[*other], self.subscriptions.get(other)) else {
+            let (track, Some(subscription)) = (&inbound_tracks[*other], self.subscriptions.get(other)) else {
                 return false;
             };
             let has_unread_records = match &subscription.progress {
@@ -411,7 +470,7 @@ impl Subscriber {
                 progress => !progress.is_final(),
             };
             // A greater epoch that waits for its turn delivers its past records itself.
-            let is_queued = track.get_rank() > feed[id].get_rank()
+            let is_queued = track.get_rank() > inbound_tracks[id].get_rank()
                 && subscription.progress.is_waiting()
                 && subscription.pinned_join_time == Timestamp::ZERO;
             let min_duration = match next_seq {
@@ -428,32 +487,32 @@ impl Subscriber {
             has_unread_records
                 && !is_queued
                 && !excluded_ids.contains(other)
-                && feed.get_availability(*other).to_announced_state().is_some()
+                && inbound_tracks.get_availability(*other).to_announced_state().is_some()
                 && now.saturating_sub(track.get_age(now)) + min_duration < period.end
                 && (track.get_join_time(now) > period.start + min_duration || has_long_group)
-                && (next_seq.is_some() || self.may_deliver_late(now, feed, id, *other))
+                && (next_seq.is_some() || self.may_deliver_late(now, inbound_tracks, id, *other))
         });
-        backups.max_by_key(|other| feed[*other].get_rank())
+        backups.max_by_key(|other| inbound_tracks[*other].get_rank())
     }
 
     /// Iterates over the lesser backups of epoch `id` that may have records from `period`, each with the loss of its route.
     fn iter_cut_off_backups(
         &self,
         now: Timestamp,
-        feed: &Feed,
+        inbound_tracks: &InboundTracks,
         id: TrackId,
         Stall { next_seq, period, awaits_routes, excluded_ids, .. }: &Stall,
     ) -> impl Iterator<Item = (TrackId, Timestamp)> {
-        iter_backups(feed, id)
+        iter_backups(inbound_tracks, id)
             .filter(move |other| {
                 *awaits_routes
                     && next_seq.is_some()
-                    && feed[*other].metadata.source < feed[id].metadata.source
+                    && inbound_tracks[*other].metadata.source < inbound_tracks[id].metadata.source
                     && !excluded_ids.contains(other)
-                    && now.saturating_sub(feed[*other].get_age(now)) < period.end
+                    && now.saturating_sub(inbound_tracks[*other].get_age(now)) < period.end
             })
             .filter_map(|other| {
-                Some((other, self.subscriptions.get(&other)?.find_cutoff_time(&feed[other])?))
+                Some((other, self.subscriptions.get(&other)?.find_cutoff_time(&inbound_tracks[other])?))
             })
     }
 
@@ -461,29 +520,31 @@ impl Subscriber {
     pub(super) fn try_replace_stall(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         id: TrackId,
         step: &mut Step,
         stall: Stall,
     ) -> Option<Vec<Stall>> {
         let (now, period) = (context.now, &stall.period);
         let is_overdue = |step: &Step| now >= step.started_at + context.timers.retention / 2;
-        let Some(backup) = self.find_backup(now, feed, id, &stall) else {
-            let backups = Vec::from_iter(self.iter_cut_off_backups(now, feed, id, &stall));
+        let Some(backup) = self.find_backup(now, inbound_tracks, id, &stall) else {
+            let backups = Vec::from_iter(self.iter_cut_off_backups(now, inbound_tracks, id, &stall));
             if backups.iter().any(|(_, cutoff_time)| now < *cutoff_time + context.timers.retention) {
                 *step = Step::new(now);
                 return None;
             }
-            if !is_overdue(step) && feed.awaits_listing(id) {
+            if !is_overdue(step) && inbound_tracks.awaits_listing(id) {
                 return None;
             }
-            backups.iter().for_each(|(backup, _)| self.report_missed_backup(context, feed, id, *backup));
+            backups
+                .iter()
+                .for_each(|(backup, _)| self.report_missed_backup(context, inbound_tracks, id, *backup));
             return Some(Vec::from_iter(backups.is_empty().then_some(stall)));
         };
         let get_remainder = |period| stall.clamp_period(period).exclude_backup(backup);
-        let started_at = now.saturating_sub(feed[backup].get_age(now));
+        let started_at = now.saturating_sub(inbound_tracks[backup].get_age(now));
         let earlier_part = get_remainder(period.start..started_at);
-        if self.has_backup(now, feed, id, &earlier_part, MIN_REMAINDER) {
+        if self.has_backup(now, inbound_tracks, id, &earlier_part, MIN_REMAINDER) {
             return Some(vec![earlier_part, stall.clamp_period(started_at..period.end)]);
         }
         if step.backup.replace(backup).is_some_and(|previous| previous != backup) {
@@ -493,16 +554,16 @@ impl Subscriber {
         let [Some(start), Some(last)] = step.bounds else {
             step.send_seeks(
                 context,
-                feed,
+                inbound_tracks,
                 backup,
                 &[period.start.saturating_sub(stall.round_trip), period.end],
             );
             return is_overdue.then(|| {
-                self.report_missed_backup(context, feed, id, backup);
+                self.report_missed_backup(context, inbound_tracks, id, backup);
                 vec![get_remainder(period.clone())]
             });
         };
-        let (track, subscription) = (&feed[backup], &self.subscriptions[&backup]);
+        let (track, subscription) = (&inbound_tracks[backup], &self.subscriptions[&backup]);
         let delivery = match &subscription.progress {
             Progress::Lost(delivery) | Progress::Superseded(delivery) => Some(delivery),
             _ => None,
@@ -536,7 +597,7 @@ impl Subscriber {
         let (mut remainders, mut rest) = (vec![earlier_part], get_remainder(stopped_at..period.end));
         for (next_seq, own_period) in &step.backup_stalls {
             let remainder = get_remainder(own_period.clone());
-            let has_backup = self.has_backup(now, feed, id, &remainder, MIN_REMAINDER);
+            let has_backup = self.has_backup(now, inbound_tracks, id, &remainder, MIN_REMAINDER);
             remainders.push(remainder);
             if has_backup {
                 (end_seq, rest) = (end_seq.min(*next_seq), stall.clamp_period(own_period.end..period.end));
@@ -544,15 +605,17 @@ impl Subscriber {
             }
         }
         remainders.push(rest);
-        let is_cached = feed.fetch_range(context, backup, first_seq..end_seq);
+        let is_cached = inbound_tracks.fetch_range(context, backup, first_seq..end_seq);
         let is_at_limit = matches!(&self.subscriptions[&id].progress, Progress::Delivering(delivery) if delivery.is_at_limit());
         if (stall.next_seq.is_some() && !is_at_limit) || !(is_cached || is_overdue) {
             return None;
         }
         // A backup that ended before the stall has only its end record left.
-        if first_seq < end_seq && !(feed[backup].is_ended && first_seq >= feed[backup].join.seq) {
-            self.end_delivery(feed, id, EndReason::Superseded);
-            self.deliver_backup(context, feed, backup, start, end_seq);
+        if first_seq < end_seq
+            && !(inbound_tracks[backup].is_ended && first_seq >= inbound_tracks[backup].join.seq)
+        {
+            self.end_delivery(inbound_tracks, id, EndReason::Superseded);
+            self.deliver_backup(context, inbound_tracks, backup, start, end_seq);
             self.resume_delivery(now, id);
         }
         Some(remainders)
@@ -570,45 +633,51 @@ impl Subscriber {
     }
 
     /// Reports that `backup` has not replaced a stall of epoch `id`, although it may have records from that time.
-    fn report_missed_backup(&mut self, context: &mut Context, feed: &Feed, id: TrackId, backup: TrackId) {
+    fn report_missed_backup(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+        backup: TrackId,
+    ) {
         match &self.subscriptions[&backup].progress {
             Progress::Superseded(delivery) if delivery.loss.is_none() => {
-                self.end_delivery(feed, id, EndReason::Superseded);
+                self.end_delivery(inbound_tracks, id, EndReason::Superseded);
                 self.resume_delivery(context.now, backup);
                 let subscription = self.subscriptions.get_mut(&backup).expect("the caller found it");
                 if let Progress::Delivering(delivery) = &mut subscription.progress {
-                    delivery.report_idle_start(&feed[backup], &mut self.queue);
-                    delivery.report_interruption(&feed[backup], &mut self.queue);
+                    delivery.report_idle_start(&inbound_tracks[backup], &mut self.queue);
+                    delivery.report_interruption(&inbound_tracks[backup], &mut self.queue);
                 }
-                self.end_delivery(feed, backup, EndReason::Lost);
-                self.get_subscription(backup).progress.pass_over();
+                self.end_delivery(inbound_tracks, backup, EndReason::Lost);
+                self.get_subscription(backup).progress.deselect_epoch();
                 self.get_subscription(id).delivered_since = context.now;
                 self.resume_delivery(context.now, id);
             }
             Progress::Lost(_) | Progress::Superseded(_) | Progress::Skipped { .. } => return,
-            _ => self.report_skip(feed, backup),
+            _ => self.report_skip(inbound_tracks, backup),
         }
-        self.selector.update_track(feed, backup, self.subscriptions.get(&backup));
+        self.selector.update_track(inbound_tracks, backup, self.subscriptions.get(&backup));
     }
 
     /// Delivers the cached records of epoch `id` from `start` to before `end_seq`, with gaps for the others.
     pub(super) fn deliver_backup(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         id: TrackId,
         start: JoinPoint,
         end_seq: Seq,
     ) {
         let progress = &mut self.subscriptions.get_mut(&id).expect("the caller found it").progress;
         let mut delivery = progress
-            .try_resume(context.now, &feed[id], start, &mut self.queue)
-            .unwrap_or_else(|| Delivery::start(context.now, &feed[id], start, &mut self.queue));
+            .try_resume(context.now, &inbound_tracks[id], start, &mut self.queue)
+            .unwrap_or_else(|| Delivery::start(context.now, &inbound_tracks[id], start, &mut self.queue));
         delivery.limit = Some(end_seq);
         delivery.set_hole_policy(HolePolicy::SkipAll(GapReason::Expired));
         *progress = Progress::Delivering(delivery);
-        self.advance_delivery(context, feed, id);
-        self.end_delivery(feed, id, EndReason::Superseded);
-        self.selector.update_track(feed, id, self.subscriptions.get(&id));
+        self.advance_delivery(context, inbound_tracks, id);
+        self.end_delivery(inbound_tracks, id, EndReason::Superseded);
+        self.selector.update_track(inbound_tracks, id, self.subscriptions.get(&id));
     }
 }

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::interest::Availability;
 use crate::store::TrackId;
 use crate::subscriber::epochs::Progress;
-use crate::subscriber::feed::Feed;
+use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::{Seq, Timestamp};
 
 /// The probes of one second. Thousands would delay the records of a link that has just recovered.
@@ -31,16 +31,21 @@ impl ProbeAllowance {
 
 impl Subscriber {
     /// Examines track `id` once a second. If it is interrupted without a current reason, its publisher is probed.
-    pub(super) fn review_silence(&mut self, context: &mut Context, feed: &Feed, id: TrackId) {
+    pub(super) fn reconcile_silence(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+    ) {
         let Some(subscription) = self.subscriptions.get_mut(&id) else { return };
         let Progress::Delivering(delivery) = &mut subscription.progress else { return };
         if delivery.has_slow_frame(context) {
             subscription.overdue_at = context.now;
-            return delivery.report_stall(context, &feed[id], &mut self.queue);
+            return delivery.report_stall(context, &inbound_tracks[id], &mut self.queue);
         }
         if subscription.unreachable_at.is_some()
             || subscription.state < Availability::Stalled
-            || delivery.get_cursor() < feed[id].known_end
+            || delivery.get_cursor() < inbound_tracks[id].known_end
         {
             return;
         }
@@ -54,12 +59,12 @@ impl Subscriber {
                 subscription.idle_until = subscription.idle_until.max(time);
             }
         } else if context.now >= subscription.overdue_at + 2 * context.timers.get_pending_timeout()
-            && !feed.has_lagging_source()
-            && let Some(slot) = feed.find_supplier(id)
+            && !inbound_tracks.has_lagging_source()
+            && let Some(slot) = inbound_tracks.find_supplier(id)
             && self.probe_allowance.try_spend(context.now)
         {
             subscription.overdue_at = context.now;
-            self.send_seek(context, slot, feed, id, Duration::ZERO);
+            self.send_seek(context, slot, inbound_tracks, id, Duration::ZERO);
         }
     }
 
@@ -67,7 +72,7 @@ impl Subscriber {
     pub(super) fn handle_idle_answer(
         &mut self,
         context: &Context,
-        feed: &Feed,
+        inbound_tracks: &InboundTracks,
         id: TrackId,
         sent_at: Timestamp,
         end_seq: Seq,
@@ -77,10 +82,10 @@ impl Subscriber {
             && sent_at == subscription.overdue_at
             && context.now < sent_at + context.timers.get_pending_timeout()
             && delivery.is_interrupted()
-            && delivery.get_cursor() >= end_seq.max(feed[id].known_end)
+            && delivery.get_cursor() >= end_seq.max(inbound_tracks[id].known_end)
             && subscription.interrupted_at.is_none()
         {
-            delivery.report_resumption(context.now, &feed[id], &mut self.queue);
+            delivery.report_resumption(context.now, &inbound_tracks[id], &mut self.queue);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::breaks::SEEK_RETRY_INTERVAL;
 use crate::context::Context;
 use crate::store::{Track, TrackId};
-use crate::subscriber::feed::Feed;
+use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::wire::{JoinPoint, Query, QueryBody, SeekTarget};
 use crate::{Scope, Seq, Timestamp};
 
@@ -73,12 +73,24 @@ impl Step {
     }
 
     /// Seeks each of `times` in track `id`, unless it has done so recently.
-    pub fn send_seeks(&mut self, context: &mut Context, feed: &Feed, id: TrackId, times: &[Timestamp]) {
-        let Some(slot) = feed.find_supplier(id).filter(|_| context.now >= self.retry_at) else { return };
+    pub fn send_seeks(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+        times: &[Timestamp],
+    ) {
+        let Some(slot) = inbound_tracks.find_supplier(id).filter(|_| context.now >= self.retry_at) else {
+            return;
+        };
         self.retry_at = context.now + SEEK_RETRY_INTERVAL;
         for (index, time) in times.iter().enumerate() {
             let target = SeekTarget::Age(context.now.duration_since(*time));
-            let body = QueryBody::Seek { path: feed[id].path.clone(), epoch: feed[id].epoch, target };
+            let body = QueryBody::Seek {
+                path: inbound_tracks[id].path.clone(),
+                epoch: inbound_tracks[id].epoch,
+                target,
+            };
             context.try_send_message(slot, Query::new(self.get_query_id(index), Scope::ANY, body).into());
         }
     }

@@ -6,21 +6,21 @@ use crate::Prefix;
 use crate::context::Context;
 use crate::store::TrackId;
 use crate::subscriber::epochs::{Probe, Progress, Subscription, SwitchStart};
-use crate::subscriber::feed::Feed;
+use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::timer::Timer;
 
 impl Subscriber {
-    pub(super) fn report_synced(&mut self, feed: &Feed, prefix: Prefix) {
-        if self.deferred_starts.iter().any(|id| prefix.contains(&feed[*id].path)) {
+    pub(super) fn report_synced(&mut self, inbound_tracks: &InboundTracks, prefix: Prefix) {
+        if self.deferred_starts.iter().any(|id| prefix.contains(&inbound_tracks[*id].path)) {
             self.deferred_syncs.push(prefix);
         } else {
             self.queue.events.push_back(Event::Synced { prefix });
         }
     }
 
-    pub(super) fn report_deferred_syncs(&mut self, feed: &Feed) {
+    pub(super) fn report_deferred_syncs(&mut self, inbound_tracks: &InboundTracks) {
         for prefix in std::mem::take(&mut self.deferred_syncs) {
-            self.report_synced(feed, prefix);
+            self.report_synced(inbound_tracks, prefix);
         }
     }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::breaks::SEEK_RETRY_INTERVAL;
-use super::review::check_deadline;
+use super::reconcile::check_deadline;
 use super::{REVIEW_INTERVAL, Subscriber};
 use crate::context::Context;
 use crate::source::OVERLAP_TIMEOUT;
 use crate::store::TrackId;
-use crate::subscriber::feed::Feed;
+use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::timer::Timer;
 use crate::{Source, Timestamp};
 
@@ -44,13 +44,20 @@ pub(super) struct TailWait {
 impl Subscriber {
     /// Returns false while an earlier epoch that has not started may get a route again before its records expire.
     /// The start of epoch `id` would skip it.
-    pub(super) fn check_predecessor(&self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
-        let Some(other) = self.get_epochs(feed, id).find_unreachable_predecessor(id) else { return true };
-        let mut deadline = self.subscriptions[&other].get_tail_expiry(context, &feed[other]);
-        if let Some(max_lag) = feed.get_max_lag() {
+    pub(super) fn check_predecessor(
+        &self,
+        context: &mut Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+    ) -> bool {
+        let Some(other) = self.get_epochs(inbound_tracks, id).find_unreachable_predecessor(id) else {
+            return true;
+        };
+        let mut deadline = self.subscriptions[&other].get_tail_expiry(context, &inbound_tracks[other]);
+        if let Some(max_lag) = inbound_tracks.get_max_lag() {
             deadline = deadline.min(self.subscriptions[&id].announced_at + max_lag);
         }
-        self.precedes_started_epoch(feed, other) || check_deadline(context, id, deadline)
+        self.precedes_started_epoch(inbound_tracks, other) || check_deadline(context, id, deadline)
     }
 
     /// An idle track shows only roughly when its break began. The wait therefore counts from the break of the source,
@@ -58,12 +65,12 @@ impl Subscriber {
     pub(super) fn plan_tail_wait(
         &self,
         context: &mut Context,
-        feed: &Feed,
+        inbound_tracks: &InboundTracks,
         current: TrackId,
         next: TrackId,
     ) -> TailWait {
-        let (subscription, track) = (&self.subscriptions[&current], &feed[current]);
-        let next = (&self.subscriptions[&next], &feed[next]);
+        let (subscription, track) = (&self.subscriptions[&current], &inbound_tracks[current]);
+        let next = (&self.subscriptions[&next], &inbound_tracks[next]);
         let track_break_start = subscription.get_break_start();
         let source_break_start =
             self.break_starts.times.get(&track.metadata.source).copied().unwrap_or_default();
@@ -80,7 +87,7 @@ impl Subscriber {
             }
         }
         // The successor's first frames are as late as the wait is long.
-        if let Some(max_lag) = feed.get_max_lag()
+        if let Some(max_lag) = inbound_tracks.get_max_lag()
             && next.0.is_running(next.1)
             && (subscription.unreachable_at.is_some() || subscription.has_cache_miss())
         {
@@ -89,8 +96,9 @@ impl Subscriber {
         let awaits_extent = subscription.may_have_backlog(track, next);
         if awaits_extent {
             // A relay drops a probe while its upstream changes, so even the shortest `max_lag` allows a retry.
-            let max_wait =
-                feed.get_max_lag().map_or(Duration::MAX, |max_lag| max_lag.max(2 * SEEK_RETRY_INTERVAL));
+            let max_wait = inbound_tracks
+                .get_max_lag()
+                .map_or(Duration::MAX, |max_lag| max_lag.max(2 * SEEK_RETRY_INTERVAL));
             timeout = timeout.max(max_wait.min(context.timers.retention / 2));
         }
         TailWait {

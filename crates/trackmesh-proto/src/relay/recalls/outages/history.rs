@@ -77,7 +77,7 @@ impl OriginHistory {
     }
 
     /// Returns whether none of its tombstones can have expired, although another relay may have known it for longer.
-    pub fn is_brief(&self, context: &Context) -> bool {
+    pub fn is_within_tombstone_duration(&self, context: &Context) -> bool {
         self.lifetime.end < self.lifetime.start + context.timers.tombstone_duration / 2
     }
 
@@ -215,7 +215,7 @@ impl OriginHistory {
     }
 
     /// Returns whether tombstones that a receiver has lacked since `time` may be gone.
-    pub fn may_hide_tracks(&self, context: &Context, time: Timestamp) -> bool {
+    pub fn may_have_expired_tombstones(&self, context: &Context, time: Timestamp) -> bool {
         Some(time) <= self.find_expiry_time(context) || self.find_loss_time(context, time).is_some()
     }
 
@@ -226,7 +226,7 @@ impl OriginHistory {
 
     /// Returns whether it may hide tracks from this relay. Its path can arrive shortly before the `EXPIRY`.
     pub fn is_unobserved(&self, context: &Context) -> bool {
-        !self.is_followed(context) && self.may_hide_tracks(context, self.observed_until)
+        !self.is_followed(context) && self.may_have_expired_tombstones(context, self.observed_until)
     }
 
     /// Returns the gap of a receiver that has had no path to the origin since `absent_since`. A loss counts only

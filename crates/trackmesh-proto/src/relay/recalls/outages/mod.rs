@@ -16,7 +16,7 @@ use crate::budget::Work;
 use crate::context::Context;
 use crate::node::Node;
 use crate::relay::forwarder::Forwarder;
-use crate::relay::supply::Supply;
+use crate::relay::inbound_state::InboundState;
 use crate::routing::{Router, Upstream};
 use crate::timer::Timer;
 use crate::wire::{Expiry, SessionMessage};
@@ -110,7 +110,7 @@ impl Outages {
     fn check_stop(&mut self, context: &mut Context, origin: OriginId) {
         let history = &self.histories[&origin];
         let start = history.get_last_contact(context).max(history.observed_until);
-        if history.has_stopped(context) && history.may_hide_tracks(context, start) {
+        if history.has_stopped(context) && history.may_have_expired_tombstones(context, start) {
             // A neighbour's `is_missed` can arrive in the grace period, shortly before `start`.
             let is_adjacent = history.missed.contains(&start.saturating_sub(get_min_break(context)));
             let start = if is_adjacent { history.missed.start } else { start };
@@ -222,7 +222,7 @@ impl Outages {
             limit.map(|(age, reason)| Gap { prefixes: vec![prefix.clone()], time: context.now, age, reason });
         let gaps = self.histories.iter().filter_map(|(origin, history)| {
             // A pending check reports all that does not depend on `absence`.
-            (history.check_at.is_none() || history.may_hide_tracks(context, times.0))
+            (history.check_at.is_none() || history.may_have_expired_tombstones(context, times.0))
                 .then(|| self.find_gap(context, (*origin, history), times))?
         });
         for gap in Vec::from_iter(gaps.chain(gap)) {
@@ -246,7 +246,7 @@ impl Outages {
             if history.check_at != Some(time) {
                 // Only a relay with an absent neighbour can border a partition.
                 if history.check_at.is_none()
-                    && history.is_brief(context)
+                    && history.is_within_tombstone_duration(context)
                     && history.observed_until + context.timers.tombstone_duration <= now
                     && !self.absent_origins.contains_key(&origin)
                     && node.sessions.iter().filter(|session| session.has_relay_peer()).count()
@@ -292,7 +292,7 @@ impl Recalls {
         &mut self,
         context: &mut Context,
         router: &Router,
-        supply: &Supply,
+        inbound_state: &InboundState,
         origin: OriginId,
     ) {
         let (now, outages) = (get_time(context), &mut self.outages);
@@ -323,7 +323,7 @@ impl Recalls {
             }
             (Upstream::Local | Upstream::Session(_), Some(claims)) => {
                 let history = outages.histories.entry(origin).or_default();
-                let has_returned = history.was_reachable() && origin != supply.local_origin;
+                let has_returned = history.was_reachable() && origin != inbound_state.local_origin;
                 history.mark_reachable(context, claims, router.get_claims_version(origin));
                 outages.max_reachable_since = outages.max_reachable_since.max(history.reachable_since);
                 // Its return ends the wait, so that the check cannot mistake a later loss for this one.
@@ -339,8 +339,8 @@ impl Recalls {
                     outages.record_stop(context, other, Duration::ZERO);
                 }
                 if let Some(start) = outages.absent_origins.remove(&origin) {
-                    self.recall_origin(context, supply, origin, now.duration_since(start));
-                } else if has_returned && let Some(prefix) = find_demand_ancestor(supply, origin) {
+                    self.recall_origin(context, inbound_state, origin, now.duration_since(start));
+                } else if has_returned && let Some(prefix) = find_demand_ancestor(inbound_state, origin) {
                     // It had dropped its claims. Their demand remains until it is forgotten, so the new ones may add none.
                     self.recall_claims(context, origin, prefix);
                 }

@@ -182,10 +182,14 @@ impl Recalls {
         // A relay's first links bring the histories of its own partition, except for the old and brief ones.
         let is_late = match end > outages.started_at {
             true => now > outages.started_at + retention,
-            false => !is_young && (expiry.age < FORGET_DELAY || !history.is_brief(context)),
+            false => {
+                !is_young && (expiry.age < FORGET_DELAY || !history.is_within_tombstone_duration(context))
+            }
         };
         let is_missed = is_unobserved
-            && (expiry.is_missed || is_late || history.may_hide_tracks(context, outages.started_at));
+            && (expiry.is_missed
+                || is_late
+                || history.may_have_expired_tombstones(context, outages.started_at));
         if is_unobserved {
             let time = if is_missed { now } else { now + REPORT_DELAY };
             // A lost origin that returns within `retention` is recalled instead.

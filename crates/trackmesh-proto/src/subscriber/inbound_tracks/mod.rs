@@ -33,7 +33,7 @@ use std::time::Duration;
 /// A subscriber keeps only the open group, so small segments are reused while still in the CPU cache.
 const MAX_SEGMENT_BYTES: usize = 4 * 1024;
 
-pub(super) struct Feed {
+pub(super) struct InboundTracks {
     scope: Scope,
     /// That of the subscriber, if it asks to skip.
     max_lag: Option<Duration>,
@@ -68,7 +68,7 @@ struct Link {
 
 #[derive(Debug)]
 pub(super) enum FeedEvent {
-    /// The marker of a session's oldest outstanding edit arrived. [`Feed::park_routes`] must precede further input.
+    /// The marker of a session's oldest outstanding edit arrived. [`InboundTracks::park_routes`] must precede further input.
     EditApplied(Slot),
     /// The same for a marker that answers no request.
     SharesChanged,
@@ -81,7 +81,7 @@ pub(super) enum FeedEvent {
     TrackOverdue(TrackId),
 }
 
-impl Feed {
+impl InboundTracks {
     pub fn new(context: &Context, scope: Scope, max_lag: Option<Duration>) -> Self {
         Self {
             scope,
@@ -246,8 +246,10 @@ impl Feed {
     /// Follows the removal of a route of track `id`.
     fn recount_routes(&mut self, id: TrackId) {
         let known_end = self.store[id].known_end;
-        self.store
-            .recount_inbound_routes(id, self.links.iter().filter_map(|link| link.requester.get_track(id)));
+        self.store.recount_inbound_routes(
+            id,
+            self.links.iter().filter_map(|link| Some(link.requester.get_track(id)?.get_position())),
+        );
         // A live route leads to the publisher, which has every record that was known.
         if self.get_availability(id) == Availability::Live {
             self.store.observe_inbound_route(id, known_end);
@@ -375,7 +377,7 @@ fn find_requester(links: &mut [Link], slot: Slot) -> Result<&mut Requester, Clos
         .ok_or_else(|| CloseReason::violation("a standby session has no interest"))
 }
 
-impl std::ops::Index<TrackId> for Feed {
+impl std::ops::Index<TrackId> for InboundTracks {
     type Output = crate::store::Track;
 
     #[inline]

@@ -30,7 +30,7 @@ use std::collections::BTreeMap;
 
 /// The components of a relay that its responders read.
 #[derive(Debug)]
-pub(super) struct Supply {
+pub(super) struct InboundState {
     /// The origin of local tracks and of publishers' routes.
     pub local_origin: OriginId,
     pub store: TrackStore,
@@ -58,7 +58,7 @@ pub(super) struct SelectedRoute {
     pub state: RouteState,
 }
 
-impl Supply {
+impl InboundState {
     pub fn change_demand(&mut self, context: &mut Context, scope: Scope, prefix: &Prefix, change: Change) {
         context.budget.spend(Work::Visit, 2);
         if self.demand.apply_change(scope, prefix, change) {
@@ -247,7 +247,7 @@ impl Supply {
     }
 }
 
-impl TrackProvider for Supply {
+impl TrackProvider for InboundState {
     #[inline]
     fn get_store(&self) -> &TrackStore {
         &self.store

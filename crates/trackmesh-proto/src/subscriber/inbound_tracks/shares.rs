@@ -1,6 +1,6 @@
 //! Repeating the interest set in each share that a session carries during a split (L8).
 
-use super::{Feed, Link};
+use super::{InboundTracks, Link};
 use crate::client::ShareSlots;
 use crate::context::Context;
 use crate::interest::Availability;
@@ -16,7 +16,7 @@ impl Link {
     }
 }
 
-impl Feed {
+impl InboundTracks {
     /// Sends `edit` in each scope of the session in `slot`. The first marker answers the request.
     pub fn request_edit(&mut self, context: &mut Context, slot: Slot, edit: Edit) {
         let Some(link) = self.links.iter_mut().find(|link| link.slot == slot) else { return };

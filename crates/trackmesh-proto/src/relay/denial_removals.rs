@@ -20,11 +20,11 @@ const MAX_ANSWER_DELAY: Duration = Duration::from_millis(100);
 const MAX_LIFT_AGE: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 #[derive(Default)]
-pub(super) struct Lifts {
+pub(super) struct DenialRemovals {
     /// When each prefix was last allowed again. An origin's `cache_duration` is unknown, so none is forgotten.
     times: BTreeMap<Prefix, LiftTime>,
     /// The latest lift of each track. One that is unanswered has a [`Timer::Lift`].
-    questions: BTreeMap<TrackId, Question>,
+    seek_requests: BTreeMap<TrackId, SeekRequest>,
 }
 
 /// Microseconds on the local clock. It is negative if an earlier process lifted the denial before that clock's zero.
@@ -46,7 +46,7 @@ impl LiftTime {
     }
 }
 
-struct Question {
+struct SeekRequest {
     path: Path,
     lifted_at: LiftTime,
     state: QuestionState,
@@ -55,7 +55,7 @@ struct Question {
     late_start: Option<JoinPoint>,
 }
 
-impl Question {
+impl SeekRequest {
     /// The `SEEK`s that follow a late answer have another id, because the earlier ones may have waited too.
     fn get_query_id(&self) -> u64 {
         self.lifted_at.to_query_id() + (u64::from(self.late_start.is_some()) << 49)
@@ -78,7 +78,7 @@ fn get_max_age(context: &Context) -> Duration {
     context.timers.retention.max(context.timers.cache_duration) + context.timers.retention / 2
 }
 
-impl Lifts {
+impl DenialRemovals {
     pub fn get_times(&self) -> &BTreeMap<Prefix, LiftTime> {
         &self.times
     }
@@ -97,25 +97,25 @@ impl Lifts {
         lifted_at: LiftTime,
     ) {
         self.times.insert(prefix.clone(), lifted_at);
-        let index = forwarder.get_supply().store.get_index();
+        let index = forwarder.get_inbound_state().store.get_index();
         for id in Vec::from_iter(index.iter_range(Scope::ANY, prefix.to_range())) {
-            if forwarder.get_supply().store[id].get_age(context.now) >= lifted_at.get_age(context.now)
-                && self.questions.get(&id).is_none_or(|question| question.lifted_at <= lifted_at)
+            if forwarder.get_inbound_state().store[id].get_age(context.now) >= lifted_at.get_age(context.now)
+                && self.seek_requests.get(&id).is_none_or(|seek_request| seek_request.lifted_at <= lifted_at)
             {
-                self.start_question(context, forwarder, id, lifted_at);
+                self.start_seek_request(context, forwarder, id, lifted_at);
             }
         }
     }
 
     /// Withholds track `id` until its first allowed group is known. Later groups of the denied period may be on their way.
-    fn start_question(
+    fn start_seek_request(
         &mut self,
         context: &mut Context,
         forwarder: &mut Forwarder,
         id: TrackId,
         lifted_at: LiftTime,
     ) {
-        let track = &forwarder.get_supply().store[id];
+        let track = &forwarder.get_inbound_state().store[id];
         let (path, join, is_ended) = (track.path.clone(), track.join, track.is_ended);
         let has_denied_join =
             track.get_join_age(context.now) + TIME_RESOLUTION >= lifted_at.get_age(context.now);
@@ -123,7 +123,8 @@ impl Lifts {
             forwarder.withhold_groups(id, join);
         }
         let state = if has_denied_join && is_ended { QuestionState::Answered } else { QuestionState::Due };
-        self.questions.insert(id, Question { path, lifted_at, state, first_sent_at: None, late_start: None });
+        self.seek_requests
+            .insert(id, SeekRequest { path, lifted_at, state, first_sent_at: None, late_start: None });
         self.set_state(context, forwarder, id, state);
     }
 
@@ -134,10 +135,10 @@ impl Lifts {
         id: TrackId,
         state: QuestionState,
     ) {
-        let question = self.questions.get_mut(&id).expect("the caller has found the question");
-        question.state = state;
+        let seek_request = self.seek_requests.get_mut(&id).expect("the caller has found the request");
+        seek_request.state = state;
         // After that time, only a rewind into an origin's longer cache needs the answer.
-        let remaining_time = get_max_age(context).saturating_sub(question.lifted_at.get_age(context.now));
+        let remaining_time = get_max_age(context).saturating_sub(seek_request.lifted_at.get_age(context.now));
         let is_pending = state != QuestionState::Answered && !remaining_time.is_zero();
         let deadline = match state {
             QuestionState::AwaitingRoute if is_pending => context.now + remaining_time,
@@ -148,13 +149,17 @@ impl Lifts {
         context.timer_table.set(Timer::Lift(id), deadline);
         forwarder.set_lift_pending(context, id, is_pending);
         let is_awaited = is_pending && matches!(state, QuestionState::Due | QuestionState::Sent);
-        forwarder.set_lift_awaited(context, (question.path.clone(), id), is_awaited);
+        forwarder.set_lift_awaited(context, (seek_request.path.clone(), id), is_awaited);
     }
 
     /// Follows a change of the routes of track `id`.
     #[inline]
     pub fn handle_track_changed(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
-        if self.questions.get(&id).is_some_and(|question| question.state == QuestionState::AwaitingRoute) {
+        if self
+            .seek_requests
+            .get(&id)
+            .is_some_and(|seek_request| seek_request.state == QuestionState::AwaitingRoute)
+        {
             self.set_state(context, forwarder, id, QuestionState::Due);
         }
     }
@@ -185,33 +190,34 @@ impl Lifts {
         (path, epoch): (&Path, Epoch),
         lifted_at: LiftTime,
     ) {
-        let store = &forwarder.get_supply().store;
+        let store = &forwarder.get_inbound_state().store;
         if let Some(id) = store.find(path, epoch)
             && store[id].get_age(context.now) > lifted_at.get_age(context.now)
-            && self.questions.get(&id).is_none_or(|question| question.lifted_at < lifted_at)
+            && self.seek_requests.get(&id).is_none_or(|seek_request| seek_request.lifted_at < lifted_at)
         {
-            self.start_question(context, forwarder, id, lifted_at);
+            self.start_seek_request(context, forwarder, id, lifted_at);
         }
     }
 
     /// Handles [`Timer::Lift`]. Only a publisher has the times of publication.
-    pub fn send_question(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
-        let Some(question @ &mut Question { lifted_at, state, .. }) = self.questions.get_mut(&id) else {
+    pub fn send_seek_request(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
+        let Some(seek_request @ &mut SeekRequest { lifted_at, state, .. }) = self.seek_requests.get_mut(&id)
+        else {
             return;
         };
-        let (supply, age) = (forwarder.get_supply(), lifted_at.get_age(context.now));
-        let routes = (supply.upstreams.iter_classes().filter(|class| class.has_records()))
-            .flat_map(|class| supply.iter_selected_routes(id, class));
+        let (inbound_state, age) = (forwarder.get_inbound_state(), lifted_at.get_age(context.now));
+        let routes = (inbound_state.upstreams.iter_classes().filter(|class| class.has_records()))
+            .flat_map(|class| inbound_state.iter_selected_routes(id, class));
         let state = match routes.max_by_key(|route| route.state) {
             None => QuestionState::AwaitingRoute,
             Some(route) => {
-                let (path, epoch) = (supply.store[id].path.clone(), supply.store[id].epoch);
+                let (path, epoch) = (inbound_state.store[id].path.clone(), inbound_state.store[id].epoch);
                 let body = QueryBody::Seek { path, epoch, target: SeekTarget::Age(age) };
                 context.try_send_query(
                     route.slot,
-                    Query::new(question.get_query_id(), route.scope, body).into(),
+                    Query::new(seek_request.get_query_id(), route.scope, body).into(),
                 );
-                question.first_sent_at.get_or_insert(context.now);
+                seek_request.first_sent_at.get_or_insert(context.now);
                 if state == QuestionState::Due { QuestionState::Sent } else { QuestionState::Repeated }
             }
         };
@@ -225,28 +231,31 @@ impl Lifts {
             QueryBody::History { path, epoch, expired_start: Some(start), .. } => (path, epoch, start, true),
             _ => return,
         };
-        if let Some(id) = forwarder.get_supply().store.find(path, *epoch)
-            && let Some(question) = self.questions.get_mut(&id)
-            && question.state != QuestionState::Answered
-            && question.get_query_id() == answer.query_id
+        if let Some(id) = forwarder.get_inbound_state().store.find(path, *epoch)
+            && let Some(seek_request) = self.seek_requests.get_mut(&id)
+            && seek_request.state != QuestionState::Answered
+            && seek_request.get_query_id() == answer.query_id
         {
             let round_trip =
-                Duration::from_millis(forwarder.get_supply().store[id].max_start_error_ms.into());
-            let is_late =
-                question.first_sent_at.is_some_and(|time| context.now > time + round_trip + MAX_ANSWER_DELAY);
-            if is_target && is_late && question.late_start.is_none() {
-                question.late_start = Some(*start);
-                if question.state == QuestionState::Sent {
-                    question.state = QuestionState::Due;
+                Duration::from_millis(forwarder.get_inbound_state().store[id].max_start_error_ms.into());
+            let is_late = seek_request
+                .first_sent_at
+                .is_some_and(|time| context.now > time + round_trip + MAX_ANSWER_DELAY);
+            if is_target && is_late && seek_request.late_start.is_none() {
+                seek_request.late_start = Some(*start);
+                if seek_request.state == QuestionState::Sent {
+                    seek_request.state = QuestionState::Due;
                 }
-                return self.send_question(context, forwarder, id);
+                return self.send_seek_request(context, forwarder, id);
             }
             // Each answer names the group of the lift or a later one.
             let start =
-                question.late_start.filter(|late| !is_target || late.seq < start.seq).unwrap_or(*start);
-            let is_target = is_target || question.late_start.is_some();
+                seek_request.late_start.filter(|late| !is_target || late.seq < start.seq).unwrap_or(*start);
+            let is_target = is_target || seek_request.late_start.is_some();
             // Without a publisher, a previous origin offers the groups before the oldest one of the origin that has answered.
-            if is_target || forwarder.get_supply().get_availability(id, Scope::ANY) != Availability::Live {
+            if is_target
+                || forwarder.get_inbound_state().get_availability(id, Scope::ANY) != Availability::Live
+            {
                 forwarder.withhold_groups(id, start);
             }
             self.set_state(context, forwarder, id, QuestionState::Answered);
@@ -254,9 +263,9 @@ impl Lifts {
     }
 
     pub fn remove_track(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
-        if let Some(question) = self.questions.remove(&id) {
+        if let Some(seek_request) = self.seek_requests.remove(&id) {
             context.timer_table.stop(Timer::Lift(id));
-            forwarder.set_lift_awaited(context, (question.path, id), false);
+            forwarder.set_lift_awaited(context, (seek_request.path, id), false);
         }
     }
 }

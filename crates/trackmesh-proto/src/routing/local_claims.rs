@@ -22,7 +22,7 @@ pub enum ClaimChange {
     Expire(PrefixSet),
 }
 
-pub struct Cover {
+pub struct LocalClaims {
     /// The union of the local claim list.
     claims: PrefixSet,
     /// The number of live tracks for each exact claim.
@@ -32,7 +32,7 @@ pub struct Cover {
     pub deadline: Timestamp,
 }
 
-impl Cover {
+impl LocalClaims {
     pub fn new() -> Self {
         Self {
             claims: PrefixSet::new(),

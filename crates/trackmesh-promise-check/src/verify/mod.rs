@@ -10,9 +10,9 @@ mod interruption;
 mod intervals;
 mod lag;
 mod loss;
+mod loss_limits;
 mod network;
 mod order;
-mod physics;
 mod sources;
 #[cfg(test)]
 mod tests;

@@ -16,7 +16,7 @@ use crate::subscriber::delivery::HolePolicy;
 use crate::subscriber::epochs::Probe;
 use crate::subscriber::epochs::Progress;
 use crate::subscriber::epochs::Subscription;
-use crate::subscriber::feed::Feed;
+use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::subscriber::source_selector::PathEpochs;
 use crate::timer::Timer;
 use crate::wire::{Chunk, JoinPoint};
@@ -33,27 +33,42 @@ pub(super) fn check_deadline(context: &mut Context, id: TrackId, deadline: Times
 
 impl Subscriber {
     /// Follows a change to one of several epochs of a path, and leaves the choice between them for later.
-    pub(super) fn schedule_selection(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
-        self.review_epoch(context, feed, id);
+    pub(super) fn schedule_selection(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) {
+        self.reconcile_epoch(context, inbound_tracks, id);
         self.changed_epochs.insert(id);
         context.schedule_work(Timer::NewTracks);
     }
 
-    pub(super) fn reconcile_changed_paths(&mut self, context: &mut Context, feed: &mut Feed) {
+    pub(super) fn reconcile_changed_paths(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+    ) {
         let mut path_ids = BTreeSet::new();
         for id in std::mem::take(&mut self.changed_epochs) {
-            if feed[id].path_id.is_none_or(|path_id| path_ids.insert(path_id)) {
-                self.reconcile_epochs(context, feed, id);
+            if inbound_tracks[id].path_id.is_none_or(|path_id| path_ids.insert(path_id)) {
+                self.reconcile_epochs(context, inbound_tracks, id);
             }
         }
     }
 
     /// Brings delivery into line with the routes and epochs of the path of track `id`.
-    pub(super) fn reconcile_epochs(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
-        self.review_epoch(context, feed, id);
+    pub(super) fn reconcile_epochs(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) {
+        self.reconcile_epoch(context, inbound_tracks, id);
         let (mut current, mut started) = (None, BTreeSet::new());
-        while self.switch_epoch(context, feed, id) && feed[id].path_id.is_some() {
-            let previous = std::mem::replace(&mut current, self.get_epochs(feed, id).find_current());
+        while self.switch_epoch(context, inbound_tracks, id) && inbound_tracks[id].path_id.is_some() {
+            let previous =
+                std::mem::replace(&mut current, self.get_epochs(inbound_tracks, id).find_current());
             // Two epochs that each yield to the other must not stop the subscriber.
             if let Some(current) = current.filter(|current| previous.is_none() && !started.insert(*current)) {
                 return context
@@ -63,17 +78,28 @@ impl Subscriber {
         }
     }
 
-    pub(super) fn get_epochs<'a>(&'a self, feed: &'a Feed, track: TrackId) -> PathEpochs<'a> {
-        PathEpochs::new(feed, &self.subscriptions, &self.selector, track)
+    pub(super) fn get_epochs<'a>(
+        &'a self,
+        inbound_tracks: &'a InboundTracks,
+        track: TrackId,
+    ) -> PathEpochs<'a> {
+        PathEpochs::new(inbound_tracks, &self.subscriptions, &self.selector, track)
     }
 
-    pub(super) fn review_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
-        if let Some(initial) =
-            feed[id].path_id.and_then(|path_id| feed.get_store().get_initial_track(path_id))
+    pub(super) fn reconcile_epoch(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) {
+        if let Some(initial) = inbound_tracks[id]
+            .path_id
+            .and_then(|path_id| inbound_tracks.get_store().get_initial_track(path_id))
         {
-            self.selector.update_track(feed, initial, self.subscriptions.get(&initial));
+            self.selector.update_track(inbound_tracks, initial, self.subscriptions.get(&initial));
         }
-        let (Some(subscription), availability) = (self.subscriptions.get_mut(&id), feed.get_availability(id))
+        let (Some(subscription), availability) =
+            (self.subscriptions.get_mut(&id), inbound_tracks.get_availability(id))
         else {
             return;
         };
@@ -82,7 +108,7 @@ impl Subscriber {
         if subscription.state == Availability::Live
             && subscription.unreachable_at.is_none()
             && matches!(availability, Availability::Stalled | Availability::Held)
-            && !subscription.has_undelivered_records(&feed[id])
+            && !subscription.has_undelivered_records(&inbound_tracks[id])
             && let Progress::Delivering(delivery) = &mut subscription.progress
         {
             let detection_time = match availability {
@@ -91,15 +117,15 @@ impl Subscriber {
                 }
                 _ => Duration::ZERO,
             };
-            delivery.mark_delivered_until(context.now.saturating_sub(detection_time), &feed[id]);
+            delivery.mark_delivered_until(context.now.saturating_sub(detection_time), &inbound_tracks[id]);
             // The origin stalls a source whose link has been silent for this long.
-            let delay = context.timers.unusable_timeout + Chunk::decode_delay(feed[id].queue_delay);
+            let delay = context.timers.unusable_timeout + Chunk::decode_delay(inbound_tracks[id].queue_delay);
             subscription.idle_until = context.now.saturating_sub(delay);
         }
         if matches!(availability, Availability::Stalled | Availability::Detached)
             && let Progress::Delivering(delivery) = &mut subscription.progress
         {
-            delivery.discount_publisher_lag(context, &feed[id], subscription.announced_at);
+            delivery.discount_publisher_lag(context, &inbound_tracks[id], subscription.announced_at);
         }
         let follows_break = (subscription.unreachable_at.is_some() && availability >= Availability::Stalled)
             || (!subscription.has_route && availability == Availability::Detached);
@@ -110,22 +136,26 @@ impl Subscriber {
             || has_returned
             || (subscription.state == Availability::Stalled && availability == Availability::Held)
         {
-            self.unreplaced_stalls.include_backup(feed, id);
+            self.unreplaced_stalls.include_backup(inbound_tracks, id);
         }
         // An announcement that has waited on a slow link can precede records from after the stall.
         let has_late_stall = subscription.state == Availability::Live
             && availability == Availability::Stalled
-            && subscription.has_undelivered_records(&feed[id]);
+            && subscription.has_undelivered_records(&inbound_tracks[id]);
         subscription.set_state(context, availability);
         if subscription.unreachable_at.is_some() && subscription.is_delivering() {
-            self.break_starts.record(context, feed[id].metadata.source, subscription.get_break_start());
+            self.break_starts.record(
+                context,
+                inbound_tracks[id].metadata.source,
+                subscription.get_break_start(),
+            );
         }
         let needs_past_groups = match subscription.progress {
             Progress::Skipped { is_final: false } => availability >= Availability::Stalled,
             Progress::Candidate => {
                 was_held
                     && matches!(availability, Availability::Stalled | Availability::Live)
-                    && feed[id].join.group > 0
+                    && inbound_tracks[id].join.group > 0
             }
             _ => false,
         };
@@ -133,48 +163,48 @@ impl Subscriber {
             self.get_subscription(id).progress = Progress::Seeking { retry_at: context.now };
         }
         if has_returned || has_late_stall {
-            self.start_stall_recovery(context, feed, id, follows_break);
+            self.start_stall_recovery(context, inbound_tracks, id, follows_break);
         }
         if !self.missed_stalls.is_empty() {
-            self.advance_stall_recovery(context, feed, id);
+            self.advance_stall_recovery(context, inbound_tracks, id);
         }
-        self.advance_delivery(context, feed, id);
+        self.advance_delivery(context, inbound_tracks, id);
         if availability.to_announced_state().is_some() {
-            self.review_lift(context, feed, id);
-        } else if feed[id].is_denied {
-            self.handle_denial(feed, id);
+            self.reconcile_lift(context, inbound_tracks, id);
+        } else if inbound_tracks[id].is_denied {
+            self.handle_denial(inbound_tracks, id);
         }
-        self.review_delivery(context, feed, id, availability);
-        if self.subscriptions[&id].is_delivering() || self.review_idle_epoch(context, feed, id) {
-            self.selector.update_track(feed, id, self.subscriptions.get(&id));
+        self.reconcile_delivery(context, inbound_tracks, id, availability);
+        if self.subscriptions[&id].is_delivering() || self.reconcile_idle_epoch(context, inbound_tracks, id) {
+            self.selector.update_track(inbound_tracks, id, self.subscriptions.get(&id));
         } else {
-            self.remove_subscription(context, feed, id, true);
+            self.remove_subscription(context, inbound_tracks, id, true);
         }
-        if is_new && feed[id].path_id.is_some() {
-            self.list_passed_stalls(context, feed, id);
+        if is_new && inbound_tracks[id].path_id.is_some() {
+            self.list_passed_stalls(context, inbound_tracks, id);
         }
     }
 
     /// Reports the interruption of a delivered track, and gives up on its missing records.
-    fn review_delivery(
+    fn reconcile_delivery(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         id: TrackId,
         availability: Availability,
     ) {
         let (now, subscription) =
             (context.now, self.subscriptions.get_mut(&id).expect("the caller found it"));
         let Timers { retention, grace_period, close_timeout, unusable_timeout, .. } = context.timers;
-        let has_tail = subscription.has_undelivered_records(&feed[id]);
+        let has_tail = subscription.has_undelivered_records(&inbound_tracks[id]);
         let Progress::Delivering(delivery) = &mut subscription.progress else { return };
         // A stalled track misses nothing while its share moves to another session (L8).
         let is_moving = availability == Availability::Pending
             && subscription.state == Availability::Stalled
-            && feed.is_moving_shares(id);
+            && inbound_tracks.is_moving_shares(id);
         let availability = if is_moving { Availability::Stalled } else { availability };
         // The grace period of a silent session counts from its last progress, not from its detection.
-        let is_silent = availability == Availability::Pending && feed.has_silent_link();
+        let is_silent = availability == Availability::Pending && inbound_tracks.has_silent_link();
         let blocked_at = if is_silent { now.saturating_sub(unusable_timeout) } else { now };
         subscription.blocked_at = (has_tail
             || availability == Availability::Pending
@@ -198,7 +228,7 @@ impl Subscriber {
         };
         if subscription.interrupted_at.is_none() && check_deadline(context, id, interruption_at) {
             subscription.interrupted_at = Some(now);
-            delivery.report_interruption(&feed[id], &mut self.queue);
+            delivery.report_interruption(&inbound_tracks[id], &mut self.queue);
         }
         let Some((interrupted_at, unreachable_at)) =
             subscription.interrupted_at.zip(subscription.unreachable_at)
@@ -208,20 +238,20 @@ impl Subscriber {
         // A relay that is still listing may have the track, and `SYNCED` or the loss of its session follows.
         if availability == Availability::Pending
             && subscription.expires_at.is_none()
-            && feed.awaits_listing(id)
+            && inbound_tracks.awaits_listing(id)
         {
             return;
         }
         // Until the records of a detached track expire, its publisher may return with those that no cache has.
         // The error of an epoch's start is the sum of the round trips on its path.
-        let round_trip = Duration::from_millis(feed[id].max_start_error_ms.into());
+        let round_trip = Duration::from_millis(inbound_tracks[id].max_start_error_ms.into());
         let route_timeout = retention + context.timers.estimate_recovery_time(round_trip);
         let deadline = subscription
             .expires_at
             .filter(|_| has_tail)
             .unwrap_or(interrupted_at.max(unreachable_at) + route_timeout);
         if check_deadline(context, id, deadline) {
-            self.abandon_delivery(context, feed, id, EndReason::Lost);
+            self.abandon_delivery(context, inbound_tracks, id, EndReason::Lost);
         }
     }
 
@@ -230,7 +260,7 @@ impl Subscriber {
     pub(super) fn abandon_delivery(
         &mut self,
         context: &mut Context,
-        feed: &mut Feed,
+        inbound_tracks: &mut InboundTracks,
         id: TrackId,
         reason: EndReason,
     ) {
@@ -239,69 +269,81 @@ impl Subscriber {
         if let Progress::Delivering(delivery) = &mut subscription.progress {
             delivery.limit = None;
         }
-        let group_count =
-            subscription.final_group_count.filter(|_| reason == EndReason::Lost && !feed[id].is_ended);
+        let group_count = subscription
+            .final_group_count
+            .filter(|_| reason == EndReason::Lost && !inbound_tracks[id].is_ended);
         let gap_reason = subscription.expires_at.map_or(GapReason::Expired, |_| GapReason::PublisherLost);
-        if (feed[id].is_ended
+        if (inbound_tracks[id].is_ended
             || group_count.is_some()
             || subscription.expires_at.is_some_and(|time| time <= context.now))
             && let Progress::Delivering(delivery) = &mut subscription.progress
         {
             delivery.set_hole_policy(HolePolicy::SkipAll(gap_reason));
-            self.advance_delivery(context, feed, id);
+            self.advance_delivery(context, inbound_tracks, id);
         }
         if let Some(group_count) = group_count
             && let Progress::Delivering(delivery) = &mut self.get_subscription(id).progress
             && delivery.try_skip_remaining_groups(group_count, gap_reason)
         {
-            return self.end_delivery(feed, id, EndReason::Finished);
+            return self.end_delivery(inbound_tracks, id, EndReason::Finished);
         }
         if reason == EndReason::Lost
-            && !feed[id].is_ended
+            && !inbound_tracks[id].is_ended
             && let Some(Subscription {
                 progress: Progress::Delivering(delivery), interrupted_at: None, ..
             }) = self.subscriptions.get_mut(&id)
         {
-            delivery.report_interruption(&feed[id], &mut self.queue);
+            delivery.report_interruption(&inbound_tracks[id], &mut self.queue);
         }
         let follows_later_epoch =
-            self.subscriptions.contains_key(&id) && self.precedes_started_epoch(feed, id);
+            self.subscriptions.contains_key(&id) && self.precedes_started_epoch(inbound_tracks, id);
         if let Some(Subscription { progress: Progress::Delivering(delivery), .. }) =
             self.subscriptions.get_mut(&id)
         {
             delivery.follows_later_epoch = follows_later_epoch;
-            if feed[id].is_ended {
-                delivery.mark_delivered_until(feed[id].get_join_time(context.now), &feed[id]);
+            if inbound_tracks[id].is_ended {
+                delivery
+                    .mark_delivered_until(inbound_tracks[id].get_join_time(context.now), &inbound_tracks[id]);
             } else if reason == EndReason::Superseded {
                 // A sparse track is complete up to the switch, apart from the time that a stall takes to show.
-                if feed.get_availability(id) == Availability::Live
-                    && delivery.get_cursor() >= feed[id].known_end
+                if inbound_tracks.get_availability(id) == Availability::Live
+                    && delivery.get_cursor() >= inbound_tracks[id].known_end
                 {
                     let time = context.now.saturating_sub(context.timers.unusable_timeout);
-                    delivery.mark_delivered_until(time, &feed[id]);
+                    delivery.mark_delivered_until(time, &inbound_tracks[id]);
                 }
-                delivery.skip_known_records(&feed[id]);
+                delivery.skip_known_records(&inbound_tracks[id]);
             }
         }
-        self.end_delivery(feed, id, if feed[id].is_ended { EndReason::Finished } else { reason });
+        self.end_delivery(
+            inbound_tracks,
+            id,
+            if inbound_tracks[id].is_ended { EndReason::Finished } else { reason },
+        );
     }
 
     /// Skips, seeks or prefetches an epoch that is not being delivered. Returns whether its subscription is still needed.
-    fn review_idle_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        let (track, subscription) = (&feed[id], &self.subscriptions[&id]);
+    fn reconcile_idle_epoch(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) -> bool {
+        let (track, subscription) = (&inbound_tracks[id], &self.subscriptions[&id]);
         let (state, skip_deadline) =
             (subscription.state, subscription.get_skip_deadline(&context.timers, track));
-        let is_passed_over = subscription.progress.is_waiting() && self.is_passed_over(context, feed, id);
+        let is_deselected =
+            subscription.progress.is_waiting() && self.is_deselected(context, inbound_tracks, id);
         let may_continue_path = track.is_ended
             && state != Availability::Gone
             && matches!(self.subscriptions[&id].progress, Progress::Joinable { was_due: true })
-            && self.find_switch_time(context, feed, id).is_some();
+            && self.find_switch_time(context, inbound_tracks, id).is_some();
         if may_continue_path {
             context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
         }
         let progress = &mut self.subscriptions.get_mut(&id).expect("the caller found it").progress;
-        if is_passed_over {
-            progress.pass_over();
+        if is_deselected {
+            progress.deselect_epoch();
         }
         if progress.is_unreported() {
             let has_expired = state == Availability::Gone && check_deadline(context, id, skip_deadline);
@@ -311,7 +353,7 @@ impl Subscriber {
                 !has_expired && (!track.is_ended || may_continue_path)
             };
             if !may_start {
-                self.report_skip(feed, id);
+                self.report_skip(inbound_tracks, id);
             }
         }
         let subscription = &self.subscriptions[&id];
@@ -322,171 +364,199 @@ impl Subscriber {
         };
         let is_needed = state != Availability::Gone
             || subscription.progress.is_unreported()
-            || (self.has_unreplaced_tail(context.now, feed, id) && {
-                let deadline = self.get_insertion_deadline(context, feed, id);
+            || (self.has_unreplaced_tail(context.now, inbound_tracks, id) && {
+                let deadline = self.get_insertion_deadline(context, inbound_tracks, id);
                 !check_deadline(context, id, deadline + context.timers.close_timeout)
             })
             || (is_cut_off() && !check_deadline(context, id, skip_deadline + context.timers.close_timeout));
-        self.advance_seek(context, feed, id);
-        self.request_loss_extent(context, feed, id);
+        self.advance_seek(context, inbound_tracks, id);
+        self.request_loss_extent(context, inbound_tracks, id);
         // An ended epoch is fetched before its turn, because epochs may follow each other within a round trip.
-        if feed[id].is_ended && state != Availability::Gone {
-            self.prefetch_records(context, feed, id);
+        if inbound_tracks[id].is_ended && state != Availability::Gone {
+            self.prefetch_records(context, inbound_tracks, id);
         }
         is_needed
     }
 
-    pub(super) fn report_skip(&mut self, feed: &Feed, id: TrackId) {
-        let Track { ref path, epoch, is_ended: is_final, .. } = feed[id];
+    pub(super) fn report_skip(&mut self, inbound_tracks: &InboundTracks, id: TrackId) {
+        let Track { ref path, epoch, is_ended: is_final, .. } = inbound_tracks[id];
         self.get_subscription(id).progress = Progress::Skipped { is_final };
         self.queue.events.push_back(Event::TrackSkipped { track: path.clone(), epoch, is_final });
     }
 
     /// Fetches the missing records of a due epoch that waits for its turn.
-    fn prefetch_records(&self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+    fn prefetch_records(&self, context: &mut Context, inbound_tracks: &mut InboundTracks, id: TrackId) {
         let Progress::Due(start) = self.subscriptions[&id].progress else { return };
-        let holes = Vec::from_iter(feed[id].log.iter_holes().filter(|seqs| seqs.end > start.seq));
+        let holes = Vec::from_iter(inbound_tracks[id].log.iter_holes().filter(|seqs| seqs.end > start.seq));
         if !holes.is_empty() {
             context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
         }
-        if feed.has_prefetch_capacity(context) {
+        if inbound_tracks.has_prefetch_capacity(context) {
             holes.into_iter().for_each(|seqs| {
-                _ = feed.resolve_missing(context, id, seqs.start.max(start.seq)..seqs.end, false)
+                _ = inbound_tracks.resolve_missing(context, id, seqs.start.max(start.seq)..seqs.end, false)
             });
         }
     }
 
     /// Returns whether a waiting epoch gives up its past records, because another has been or stays selected.
-    fn is_passed_over(&mut self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
+    fn is_deselected(&mut self, context: &mut Context, inbound_tracks: &InboundTracks, id: TrackId) -> bool {
         let subscription = &self.subscriptions[&id];
         let was_selected_again =
             matches!(&subscription.progress, Progress::Lost(delivery) if delivery.follows_later_epoch);
-        (!subscription.is_running(&feed[id]) && !was_selected_again && self.precedes_started_epoch(feed, id))
+        (!subscription.is_running(&inbound_tracks[id])
+            && !was_selected_again
+            && self.precedes_started_epoch(inbound_tracks, id))
             || (subscription.state == Availability::Held
-                && self.check_overlap(context, feed, id, subscription.state_changed_at))
+                && self.check_overlap(context, inbound_tracks, id, subscription.state_changed_at))
     }
 
     /// Returns whether the delivered epoch has run beside the waiting epoch `id` after `since`. Otherwise `id` is
     /// reviewed again. Only a record shows that, because the end may be behind a silent link. Such a link is closed
     /// within half a retention, after which an epoch without records is idle.
-    fn check_overlap(&mut self, context: &mut Context, feed: &Feed, id: TrackId, since: Timestamp) -> bool {
-        let review_at = (since + OVERLAP_TIMEOUT).max(context.now) + REVIEW_INTERVAL;
-        let Some(current) = self.get_epochs(feed, id).find_current() else {
-            self.held_epochs.insert((feed[id].path.clone(), id));
+    fn check_overlap(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+        since: Timestamp,
+    ) -> bool {
+        let reconcile_at = (since + OVERLAP_TIMEOUT).max(context.now) + REVIEW_INTERVAL;
+        let Some(current) = self.get_epochs(inbound_tracks, id).find_current() else {
+            self.held_epochs.insert((inbound_tracks[id].path.clone(), id));
             return false;
         };
-        let (track, subscription) = (&feed[current], &self.subscriptions[&current]);
+        let (track, subscription) = (&inbound_tracks[current], &self.subscriptions[&current]);
         let threshold = since + OVERLAP_TIMEOUT + Chunk::decode_delay(track.queue_delay);
         (subscription.is_running(track) && subscription.get_last_progress() >= threshold)
-            || check_deadline(context, id, review_at.min(since + context.timers.retention / 2))
+            || check_deadline(context, id, reconcile_at.min(since + context.timers.retention / 2))
     }
 
     /// Passes over the epoch `id`, which waits behind a running one, once the two must be concurrent.
     /// A greater one that has ended is delivered instead.
-    fn pass_over_concurrent_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
+    fn deselect_concurrent_epoch(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) -> bool {
         let Subscription { announced_at, overlapped_at, .. } = self.subscriptions[&id];
         // The epochs of one source are in order even if they overlap, so only another source is passed over early.
-        let current = self.get_epochs(feed, id).find_current();
-        let is_other_source =
-            current.is_some_and(|current| feed[current].metadata.source != feed[id].metadata.source);
+        let current = self.get_epochs(inbound_tracks, id).find_current();
+        let is_other_source = current.is_some_and(|current| {
+            inbound_tracks[current].metadata.source != inbound_tracks[id].metadata.source
+        });
         let overlapped_at = overlapped_at.or_else(|| {
-            (is_other_source && self.check_overlap(context, feed, id, announced_at)).then_some(context.now)
+            (is_other_source && self.check_overlap(context, inbound_tracks, id, announced_at))
+                .then_some(context.now)
         });
         self.get_subscription(id).overlapped_at = overlapped_at;
         // A link that was silent delivers old records just ahead of the end, so a second record must confirm it.
         let is_concurrent = check_deadline(context, id, announced_at + context.timers.retention / 2)
-            || overlapped_at.is_some_and(|time| self.check_overlap(context, feed, id, time));
+            || overlapped_at.is_some_and(|time| self.check_overlap(context, inbound_tracks, id, time));
         if is_concurrent
-            && let Some(current) = current.filter(|current| feed[*current].get_rank() < feed[id].get_rank())
-            && feed[id].is_ended
+            && let Some(current) =
+                current.filter(|current| inbound_tracks[*current].get_rank() < inbound_tracks[id].get_rank())
+            && inbound_tracks[id].is_ended
             && match &self.subscriptions[&id].progress {
                 Progress::Lost(delivery) => {
-                    feed.get_max_lag().is_none()
-                        && delivery.get_cursor() < feed[id].join.seq
-                        && context.now < self.subscriptions[&id].get_tail_expiry(context, &feed[id])
+                    inbound_tracks.get_max_lag().is_none()
+                        && delivery.get_cursor() < inbound_tracks[id].join.seq
+                        && context.now < self.subscriptions[&id].get_tail_expiry(context, &inbound_tracks[id])
                 }
                 progress => matches!(progress, Progress::Due(_)),
             }
         {
-            return self.try_insert_epoch(context, feed, Some(current), id);
+            return self.try_insert_epoch(context, inbound_tracks, Some(current), id);
         }
         if is_concurrent {
-            self.get_subscription(id).progress.pass_over();
-            self.review_epoch(context, feed, id);
+            self.get_subscription(id).progress.deselect_epoch();
+            self.reconcile_epoch(context, inbound_tracks, id);
         }
         is_concurrent
     }
 
     /// Ends or starts one delivery on the path of track `id`. Returns whether another step may follow.
-    fn switch_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        if self.get_epochs(feed, id).find_current().is_none() && self.try_insert_tail(context, feed, id) {
+    fn switch_epoch(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) -> bool {
+        if self.get_epochs(inbound_tracks, id).find_current().is_none()
+            && self.try_insert_tail(context, inbound_tracks, id)
+        {
             return true;
         }
-        let epochs = self.get_epochs(feed, id);
+        let epochs = self.get_epochs(inbound_tracks, id);
         let Some(current) = epochs.find_current() else {
-            let next = self.prefer_ended_backup(context, feed, &epochs, epochs.select_next());
+            let next = self.prefer_ended_backup(context, inbound_tracks, &epochs, epochs.select_next());
             let live = epochs.find_greatest_live();
-            let has_started = next.is_some_and(|next| self.start_delivery(context, feed, next));
+            let has_started = next.is_some_and(|next| self.start_delivery(context, inbound_tracks, next));
             if let Some(live) = live.filter(|_| !has_started) {
-                self.pin_join_point(context, feed, live);
+                self.pin_join_point(context, inbound_tracks, live);
             }
             return has_started;
         };
         let mut successor = epochs.find_successor(current);
-        if !self.subscriptions[&current].is_running(&feed[current]) {
-            successor = self.prefer_ended_backup(context, feed, &epochs, successor);
+        if !self.subscriptions[&current].is_running(&inbound_tracks[current]) {
+            successor = self.prefer_ended_backup(context, inbound_tracks, &epochs, successor);
         }
         // The start of a successor would pass its records from an unreplaced stall.
-        if let Some(next) = successor.filter(|next| self.is_late_backup(context.now, feed, current, *next)) {
-            self.insert_late_backups(context, feed, current);
+        if let Some(next) =
+            successor.filter(|next| self.is_late_backup(context.now, inbound_tracks, current, *next))
+        {
+            self.insert_late_backups(context, inbound_tracks, current);
             context.timer_table.set_if_earlier(Timer::Track(current), context.now + REVIEW_INTERVAL);
             if !self.subscriptions[&current].is_delivering() {
-                self.review_epoch(context, feed, current);
+                self.reconcile_epoch(context, inbound_tracks, current);
                 return true;
             }
-            return !self.is_late_backup(context.now, feed, current, next);
+            return !self.is_late_backup(context.now, inbound_tracks, current, next);
         }
         let queued = epochs.find_first_queued().filter(|id| match successor {
-            None => self.subscriptions[&current].is_running(&feed[current]),
+            None => self.subscriptions[&current].is_running(&inbound_tracks[current]),
             Some(next) => {
-                let (subscription, track) = (&self.subscriptions[&current], &feed[current]);
+                let (subscription, track) = (&self.subscriptions[&current], &inbound_tracks[current]);
                 next == *id
-                    && feed[next].is_ended
+                    && inbound_tracks[next].is_ended
                     && (subscription.is_sending_sparsely(&context.timers, track)
-                        || subscription
-                            .has_stalled_beside_clip(track, (&self.subscriptions[&next], &feed[next])))
+                        || subscription.is_stalled_since_announcement(
+                            track,
+                            (&self.subscriptions[&next], &inbound_tracks[next]),
+                        ))
             }
         });
-        for candidate in if feed[current].is_ended { Vec::new() } else { epochs.list_candidates() } {
+        for candidate in if inbound_tracks[current].is_ended { Vec::new() } else { epochs.list_candidates() }
+        {
             self.get_subscription(candidate).progress = Progress::Joinable { was_due: false };
-            self.selector.update_track(feed, candidate, self.subscriptions.get(&candidate));
+            self.selector.update_track(inbound_tracks, candidate, self.subscriptions.get(&candidate));
         }
         let yields_for_stall = self.subscriptions[&current].state == Availability::Stalled
-            && successor.is_some_and(|next| self.subscriptions[&next].is_running(&feed[next]));
+            && successor.is_some_and(|next| self.subscriptions[&next].is_running(&inbound_tracks[next]));
         if let Progress::Delivering(delivery) = &mut self.get_subscription(current).progress {
-            let join_time = feed[current].get_join_time(context.now);
+            let join_time = inbound_tracks[current].get_join_time(context.now);
             delivery.max_delivered_until =
                 yields_for_stall.then(|| delivery.max_delivered_until.unwrap_or(join_time));
         }
-        let wait = successor.map(|next| self.plan_tail_wait(context, feed, current, next));
+        let wait = successor.map(|next| self.plan_tail_wait(context, inbound_tracks, current, next));
         let (is_lost, timeout) = (wait.is_some_and(|wait| wait.is_lost), wait.map(|wait| wait.timeout));
         let awaits_extent = wait.is_some_and(|wait| wait.awaits_extent);
         if let Some(next) = successor.filter(|_| is_lost && !awaits_extent) {
             self.get_subscription(next).has_awaited_route = true;
         }
         // Only an answer tells a source that has frozen from one whose link is silent, and shows a running one's backlog.
-        if is_lost && feed.get_availability(current) >= Availability::Stalled {
+        if is_lost && inbound_tracks.get_availability(current) >= Availability::Stalled {
             let subscription = self.get_subscription(current);
             // An answer from before the successor began does not count.
             if matches!(subscription.probe, Probe::Answered) {
                 subscription.probe = Probe::Unsent;
             }
-            self.probe_publisher(context, feed, current);
+            self.probe_publisher(context, inbound_tracks, current);
         }
         // Before a new epoch, `awaits_extent` has the same purpose.
         let may_have_queued_records = successor
             .is_some_and(|next| !matches!(self.subscriptions[&next].progress, Progress::Due(start) if start == JoinPoint::default()))
-            && self.probe_silent_epoch(context, feed, current);
+            && self.probe_silent_epoch(context, inbound_tracks, current);
         let preempted_at = &mut self.get_subscription(current).preempted_at;
         *preempted_at = timeout.and(preempted_at.or(Some(context.now)));
         let is_superseded = preempted_at.zip(timeout).is_some_and(|(time, timeout)| {
@@ -494,36 +564,41 @@ impl Subscriber {
                 if may_have_queued_records { context.timers.retention / 2 } else { Duration::ZERO };
             check_deadline(context, current, time + timeout.max(probe_timeout))
         }) && successor.is_some_and(|next| {
-            (feed.get_availability(current) != Availability::Pending
-                || self.check_listing(context, feed, next))
-                && self.check_publisher(context, feed, next)
+            (inbound_tracks.get_availability(current) != Availability::Pending
+                || self.check_listing(context, inbound_tracks, next))
+                && self.check_publisher(context, inbound_tracks, next)
                 // The switch would pass the stalls that are being replaced.
-                && !(self.is_recovering_stalls(current) && feed.get_availability(current) >= Availability::Held)
+                && !(self.is_recovering_stalls(current) && inbound_tracks.get_availability(current) >= Availability::Held)
         });
         if is_superseded {
             let reason = if is_lost { EndReason::Lost } else { EndReason::Superseded };
-            self.abandon_delivery(context, feed, current, reason);
-            self.review_epoch(context, feed, current);
+            self.abandon_delivery(context, inbound_tracks, current, reason);
+            self.reconcile_epoch(context, inbound_tracks, current);
         } else if let Some(next) = successor
             && match self.subscriptions[&next].state {
-                Availability::Stalled => !self.precedes_started_epoch(feed, next),
+                Availability::Stalled => !self.precedes_started_epoch(inbound_tracks, next),
                 state => state == Availability::Live,
             }
         {
-            self.pin_join_point(context, feed, next);
-            self.prefetch_records(context, feed, next);
+            self.pin_join_point(context, inbound_tracks, next);
+            self.prefetch_records(context, inbound_tracks, next);
         }
         is_superseded
-            || queued.is_some_and(|id| self.pass_over_concurrent_epoch(context, feed, id))
-            || (successor.is_none() && self.try_insert_tail(context, feed, current))
+            || queued.is_some_and(|id| self.deselect_concurrent_epoch(context, inbound_tracks, id))
+            || (successor.is_none() && self.try_insert_tail(context, inbound_tracks, current))
     }
 
     /// Returns whether the live epoch `id`, which is about to yield, may have queued records that its successor's
     /// announcement has overtaken. A recent record shows its lag. Otherwise a probe's answer or a hold shows its end.
-    fn probe_silent_epoch(&mut self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
-        if feed.get_availability(id) != Availability::Live
-            || feed[id].is_ended
-            || feed.get_max_lag().is_some()
+    fn probe_silent_epoch(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+    ) -> bool {
+        if inbound_tracks.get_availability(id) != Availability::Live
+            || inbound_tracks[id].is_ended
+            || inbound_tracks.get_max_lag().is_some()
         {
             return false;
         }
@@ -532,63 +607,75 @@ impl Subscriber {
             subscription.probe = Probe::Unsent;
         }
         context.now >= subscription.get_last_progress() + OVERLAP_TIMEOUT / 2
-            && !self.probe_publisher(context, feed, id)
+            && !self.probe_publisher(context, inbound_tracks, id)
     }
 
     /// Makes a joinable epoch due, so that the groups that it begins while it waits are not skipped.
-    fn pin_join_point(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+    fn pin_join_point(&mut self, context: &mut Context, inbound_tracks: &mut InboundTracks, id: TrackId) {
         let Subscription { progress, pinned_join_time, .. } = self.get_subscription(id);
-        if matches!(progress, Progress::Candidate | Progress::Joinable { .. }) && !feed[id].is_ended {
+        if matches!(progress, Progress::Candidate | Progress::Joinable { .. }) && !inbound_tracks[id].is_ended
+        {
             (*progress, *pinned_join_time) =
-                (Progress::Due(feed[id].join), feed[id].get_join_time(context.now));
-            self.review_epoch(context, feed, id);
+                (Progress::Due(inbound_tracks[id].join), inbound_tracks[id].get_join_time(context.now));
+            self.reconcile_epoch(context, inbound_tracks, id);
         }
     }
 
-    pub(super) fn precedes_started_epoch(&self, feed: &Feed, id: TrackId) -> bool {
-        let (epochs, start) = (self.get_epochs(feed, id), feed[id].get_epoch_start());
+    pub(super) fn precedes_started_epoch(&self, inbound_tracks: &InboundTracks, id: TrackId) -> bool {
+        let (epochs, start) = (self.get_epochs(inbound_tracks, id), inbound_tracks[id].get_epoch_start());
         let mut latest_starts =
-            epochs.iter_latest_starts().chain(self.tombstones.get_latest_start(&feed[id].path));
+            epochs.iter_latest_starts().chain(self.tombstones.get_latest_start(&inbound_tracks[id].path));
         latest_starts.any(|latest_start| start.precedes(latest_start))
     }
 
     /// Returns false while an epoch that would follow a later one awaits the answer to a probe.
-    fn check_publisher(&mut self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
+    fn check_publisher(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+    ) -> bool {
         let subscription = &self.subscriptions[&id];
-        subscription.is_ended_backup(&feed[id])
-            || !(subscription.may_have_stopped_unnoticed() && self.precedes_started_epoch(feed, id))
-            || self.probe_publisher(context, feed, id)
+        subscription.is_ended_backup(&inbound_tracks[id])
+            || !(subscription.needs_liveness_probe() && self.precedes_started_epoch(inbound_tracks, id))
+            || self.probe_publisher(context, inbound_tracks, id)
     }
 
     /// Returns false while a repeated listing may still announce an epoch that precedes track `id`.
-    fn check_listing(&self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
+    fn check_listing(&self, context: &mut Context, inbound_tracks: &InboundTracks, id: TrackId) -> bool {
         let deadline = self.subscriptions[&id].state_changed_at + context.timers.retention / 2;
-        !(feed.awaits_listing(id) && self.coverage.is_listed(&feed[id].path))
+        !(inbound_tracks.awaits_listing(id) && self.coverage.is_listed(&inbound_tracks[id].path))
             || check_deadline(context, id, deadline.min(context.now + REVIEW_INTERVAL))
     }
 
     /// Returns false if the start has to wait.
-    fn start_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        if !self.check_publisher(context, feed, id) {
+    fn start_delivery(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) -> bool {
+        if !self.check_publisher(context, inbound_tracks, id) {
             return false;
         }
         let is_new_epoch =
             matches!(self.subscriptions[&id].progress, Progress::Due(start) if start == JoinPoint::default());
         if is_new_epoch
-            && !(self.check_listing(context, feed, id) && self.check_predecessor(context, feed, id))
+            && !(self.check_listing(context, inbound_tracks, id)
+                && self.check_predecessor(context, inbound_tracks, id))
         {
-            self.prefetch_records(context, feed, id);
+            self.prefetch_records(context, inbound_tracks, id);
             return false;
         }
-        let Some(latest_start) = self.resolve_switch_start(context, feed, id) else { return false };
-        let follows_backup = is_new_epoch && self.start_restart_recovery(context, feed, id);
+        let Some(latest_start) = self.resolve_switch_start(context, inbound_tracks, id) else { return false };
+        let follows_backup = is_new_epoch && self.start_restart_recovery(context, inbound_tracks, id);
         if !is_new_epoch {
-            self.start_backlog_recovery(context, feed, id, latest_start);
+            self.start_backlog_recovery(context, inbound_tracks, id, latest_start);
         }
-        let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
+        let (now, track, queue) = (context.now, &inbound_tracks[id], &mut self.queue);
         let Subscription { progress, delivered_since, .. } =
             self.subscriptions.get_mut(&id).expect("it was selected");
-        *delivered_since = match feed.get_availability(id) {
+        *delivered_since = match inbound_tracks.get_availability(id) {
             // It replaces nothing until an unknown later time.
             Availability::Stalled => Timestamp::MAX,
             _ if is_new_epoch => now.saturating_sub(track.get_age(now)),
@@ -613,7 +700,7 @@ impl Subscriber {
                 context.timer_table.set_if_earlier(Timer::Track(held), now + REVIEW_INTERVAL);
             }
         }
-        self.review_epoch(context, feed, id);
+        self.reconcile_epoch(context, inbound_tracks, id);
         true
     }
 }

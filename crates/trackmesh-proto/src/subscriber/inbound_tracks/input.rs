@@ -1,6 +1,6 @@
 //! Passing a session's input to its requester, and turning the results into events.
 
-use super::{Feed, FeedEvent, find_requester};
+use super::{FeedEvent, InboundTracks, find_requester};
 use crate::CloseReason;
 use crate::PrefixSet;
 use crate::Scope;
@@ -19,7 +19,7 @@ use crate::wire::Predecessor;
 use crate::wire::RecordKind;
 use crate::wire::TrackMessage;
 
-impl Feed {
+impl InboundTracks {
     /// Cuts the interest set in force on a session to `grant`, as its relay has done.
     pub fn apply_grant(
         &mut self,

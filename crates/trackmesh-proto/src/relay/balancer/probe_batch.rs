@@ -22,7 +22,7 @@ const MAX_DOUBLING_COUNT: u32 = 3;
 pub(super) const FIRST_QUERY_ID: u64 = 1 << 41;
 
 #[derive(Debug, Default)]
-pub(super) struct Survey {
+pub(super) struct ProbeBatch {
     probers: BTreeMap<SessionId, Prober>,
     started_at: Timestamp,
     doubling_count: u32,
@@ -30,7 +30,7 @@ pub(super) struct Survey {
     max_padded_count: u32,
 }
 
-impl Survey {
+impl ProbeBatch {
     fn is_current(&self, now: Timestamp) -> bool {
         !self.probers.is_empty() && now < self.started_at + SURVEY_LIFETIME * (1 << self.doubling_count)
     }

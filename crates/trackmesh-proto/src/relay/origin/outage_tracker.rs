@@ -23,7 +23,7 @@ use crate::{OriginId, Path, Prefix, Scope, SessionId, Timestamp};
 const MAX_QUEUED_QUERY_BYTES: usize = 16 * 1024;
 
 #[derive(Debug, Default)]
-pub(in crate::relay) struct LostInterest {
+pub(in crate::relay) struct OutageTracker {
     entries: BTreeMap<EntryKey, Entry>,
     /// For each relay id, when its link was last lost, if it then requested records.
     loss_times: BTreeMap<Arc<str>, Timestamp>,
@@ -70,7 +70,7 @@ struct Pass {
     first_arrivals: BTreeMap<(SessionId, bool), (Timestamp, Outage)>,
 }
 
-impl LostInterest {
+impl OutageTracker {
     /// Follows the close of `link` while it was usable, or its becoming unusable.
     pub fn insert_link(&mut self, context: &mut Context, forwarder: &Forwarder, link: &Session) {
         let relay_id = Arc::<str>::from(&*link.get_peer().name);
@@ -140,11 +140,11 @@ impl LostInterest {
     fn schedule_pass(&self, context: &mut Context) {
         if !self.entries.is_empty() {
             let deadline = context.now + context.timers.heartbeat_interval;
-            context.timer_table.set_if_earlier(Timer::LostInterest, deadline);
+            context.timer_table.set_if_earlier(Timer::OutageTracker, deadline);
         }
     }
 
-    /// Handles [`Timer::LostInterest`].
+    /// Handles [`Timer::OutageTracker`].
     pub fn advance(&mut self, node: &mut Node, forwarder: &Forwarder) {
         let mut pass = self.pass.take().unwrap_or_else(|| Pass::new(node));
         let get_remaining_keys =
@@ -152,20 +152,20 @@ impl LostInterest {
         while let Some((key, entry)) = self.entries.range_mut(get_remaining_keys(&pass)).next() {
             if !node.context.budget.has_capacity() {
                 self.pass = Some(pass);
-                return node.context.schedule_work(Timer::LostInterest);
+                return node.context.schedule_work(Timer::OutageTracker);
             }
             node.context.budget.spend(Work::Visit, 1);
             let is_replaced = entry.is_replaced(node, forwarder, key, &pass);
             if is_replaced {
                 let slots = entry.notified_sessions.iter().filter_map(|session| node.find_slot(*session));
                 // A publisher learns no prefix of a subscriber, and identifies an outage without one.
-                let is_local = key.origin == forwarder.get_supply().local_origin;
+                let is_local = key.origin == forwarder.get_inbound_state().local_origin;
                 let prefix = if is_local { Prefix::root() } else { key.prefix.clone() };
                 for slot in Vec::from_iter(slots) {
                     let outage = Outage { prefix: prefix.clone(), ..key.to_outage(None) };
                     send_outage(&mut node.context, slot, key.origin.into(), outage);
                 }
-            } else if key.origin != forwarder.get_supply().local_origin {
+            } else if key.origin != forwarder.get_inbound_state().local_origin {
                 entry.notify_upstream(node, forwarder, key);
             } else if !entry.scan_tracks(node, forwarder, key, &mut pass) {
                 continue;
@@ -223,7 +223,7 @@ impl Entry {
 
     fn notify_upstream(&mut self, node: &mut Node, forwarder: &Forwarder, key: &EntryKey) {
         let context = &mut node.context;
-        if let Some(slot) = forwarder.get_supply().find_upstream_slot(key.origin.into())
+        if let Some(slot) = forwarder.get_inbound_state().find_upstream_slot(key.origin.into())
             && context
                 .get_outbox(slot)
                 .is_none_or(|outbox| outbox.count_query_bytes() < MAX_QUEUED_QUERY_BYTES)
@@ -247,12 +247,13 @@ impl Entry {
             (self.next_scan_at, self.next_path) = (now + timers.retention / 5, Some(key.prefix.clone()));
         }
         let Some(start) = self.next_path.take() else { return true };
-        let (supply, end) = (forwarder.get_supply(), key.prefix.to_range().end);
-        let (ids, slice_end) = supply.store.get_index().list_slice(key.origin.into(), start..end.clone());
+        let (inbound_state, end) = (forwarder.get_inbound_state(), key.prefix.to_range().end);
+        let (ids, slice_end) =
+            inbound_state.store.get_index().list_slice(key.origin.into(), start..end.clone());
         self.next_path = Some(slice_end).filter(|path| *path < end);
         node.context.budget.spend(Work::Visit, ids.len());
-        for id in ids.into_iter().filter(|id| !supply.is_held[*id]) {
-            let (track, log) = (&supply.store[id], &supply.store[id].log);
+        for id in ids.into_iter().filter(|id| !inbound_state.is_held[*id]) {
+            let (track, log) = (&inbound_state.store[id], &inbound_state.store[id].log);
             // A subscriber may have narrowed its interest as it moved.
             let mut replacements =
                 iter_replacements(node, forwarder, (key.origin, &track.path), self.lost_at);
@@ -263,7 +264,7 @@ impl Entry {
             {
                 continue;
             }
-            if let Some(session) = supply.find_publisher(id).and_then(|slot| node.sessions.get(slot))
+            if let Some(session) = inbound_state.find_publisher(id).and_then(|slot| node.sessions.get(slot))
                 && let Some(record) = log.find_first_written(self.lost_at).and_then(|seq| log.get(seq))
             {
                 self.notified_sessions.insert(session.id);
@@ -282,9 +283,9 @@ impl Entry {
 /// Precedes a `CONFIRM` of an origin that is cut off from `relay_id`. That may have gained subscribers of any track, so the
 /// publisher in `slot` succeeds only if it reaches that relay, or the link returns.
 pub(super) fn report_isolation(context: &mut Context, forwarder: &Forwarder, relay_id: &str, slot: Slot) {
-    let supply = forwarder.get_supply();
-    if let Some(inbound) = supply.fan_in[slot].iter_tracks().next() {
-        let (prefix, relay_id) = (supply.store[inbound.id].path.clone(), relay_id.into());
+    let inbound_state = forwarder.get_inbound_state();
+    if let Some(inbound) = inbound_state.fan_in[slot].iter_tracks().next() {
+        let (prefix, relay_id) = (inbound_state.store[inbound.id].path.clone(), relay_id.into());
         let outage = Outage { prefix, relay_id, is_isolation: true, age: Some(Duration::ZERO) };
         context.send_message(slot, Query::new(0, Scope::ANY, QueryBody::Outage(outage)).into());
     }
@@ -298,18 +299,18 @@ pub(in crate::relay) fn answer_outage(
     slot: Slot,
     outage: Outage,
 ) {
-    let (supply, lost_at) =
-        (forwarder.get_supply(), node.now().saturating_sub(outage.age.unwrap_or_default()));
+    let (inbound_state, lost_at) =
+        (forwarder.get_inbound_state(), node.now().saturating_sub(outage.age.unwrap_or_default()));
     node.context.budget.spend(Work::Read, node.sessions.len());
     let is_over = outage.relay_id == local_id
         || iter_usable_links(node).any(|link| {
             outage.is_isolation || (link.get_peer().name == outage.relay_id && is_settled(node, link))
         })
         || (!outage.is_isolation
-            && iter_replacements(node, forwarder, (supply.local_origin, &outage.prefix), lost_at)
+            && iter_replacements(node, forwarder, (inbound_state.local_origin, &outage.prefix), lost_at)
                 .next()
                 .is_some());
-    if is_over && supply.fan_in[slot].may_publish(&outage.prefix) {
+    if is_over && inbound_state.fan_in[slot].may_publish(&outage.prefix) {
         send_outage(&mut node.context, slot, Scope::ANY, Outage { age: None, ..outage });
     }
 }
@@ -335,7 +336,8 @@ fn iter_replacements<'a>(
     (origin, prefix): (OriginId, &'a Prefix),
     lost_at: Timestamp,
 ) -> impl Iterator<Item = SessionId> + 'a {
-    let (classes, fan_out) = (forwarder.get_supply().upstreams.iter_classes(), forwarder.get_fan_out());
+    let (classes, fan_out) =
+        (forwarder.get_inbound_state().upstreams.iter_classes(), forwarder.get_fan_out());
     let slots = classes.filter(|class| class.has_records()).flat_map(move |class| {
         let scope = Scope::ANY.with_class(class);
         // A relay keeps the interest of a subscriber that has left for `close_timeout`.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use super::interest::Subscription;
-use super::physics::{Physics, is_other_source_selected};
+use super::loss_limits::{Physics, is_other_source_selected};
 use super::{Evidence, RETENTION, Rule, SCHEDULING_TOLERANCE, Violation};
 use crate::history::Event;
 use crate::payload::FrameId;

@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::lifts::{LiftTime, Lifts};
+use super::denial_removals::{DenialRemovals, LiftTime};
 use crate::context::Context;
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::node::Node;
@@ -23,7 +23,7 @@ const MAX_BACKUP_COUNT: usize = 1024;
 /// Each prefix with the time of its lift, or with `None` if it is denied.
 type Entries = Vec<(Prefix, Option<LiftTime>)>;
 
-pub(super) struct DenialBackups {
+pub(super) struct DenyListReplicas {
     /// What the neighbours keep for this relay.
     own_entries: Entries,
     by_relay_id: BTreeMap<String, Backup>,
@@ -59,15 +59,21 @@ fn send_entries(context: &mut Context, link: &Session, entries: &Entries, is_ret
     }
 }
 
-impl DenialBackups {
+impl DenyListReplicas {
     pub fn new(denied_prefixes: &PrefixSet) -> Self {
         let own_entries = take_section(denied_prefixes.iter().map(|prefix| (prefix, None)));
         Self { own_entries, by_relay_id: BTreeMap::new() }
     }
 
-    /// Follows a change of `denied_prefixes` or `lifts`, and replaces the copy at each neighbour.
-    pub fn update_entries(&mut self, node: &mut Node, denied_prefixes: &PrefixSet, lifts: &Lifts) {
-        let mut times = Vec::from_iter(lifts.get_times().iter().map(|(prefix, time)| (prefix, Some(*time))));
+    /// Follows a change of `denied_prefixes` or `denial_removals`, and replaces the copy at each neighbour.
+    pub fn update_entries(
+        &mut self,
+        node: &mut Node,
+        denied_prefixes: &PrefixSet,
+        denial_removals: &DenialRemovals,
+    ) {
+        let mut times =
+            Vec::from_iter(denial_removals.get_times().iter().map(|(prefix, time)| (prefix, Some(*time))));
         times.sort_by_key(|(_, time)| Reverse(*time));
         self.own_entries = take_section(denied_prefixes.iter().map(|prefix| (prefix, None)));
         self.own_entries.extend(take_section(times.into_iter()));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Feed, FeedEvent, Link};
+use super::{FeedEvent, InboundTracks, Link};
 use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
@@ -15,7 +15,7 @@ use crate::wire::{Chunk, Overdue};
 /// Bounds the burst of sweep steps that follows a pause.
 const MAX_COMPENSATED_DELAY: Duration = Duration::from_millis(500);
 
-impl Feed {
+impl InboundTracks {
     /// Handles `OVERDUE`, which may follow the withdrawal of its routes.
     pub fn handle_overdue(&mut self, context: &mut Context, slot: Slot, overdue: Overdue) {
         context.budget.spend(Work::Visit, overdue.tracks.len());
