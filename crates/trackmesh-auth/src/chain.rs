@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use rustls::pki_types::{CertificateDer, UnixTime};
 use trackmesh_proto::RelayId;
+use trackmesh_transport::TlsPeer;
 
 use crate::certificate::parse_certificate;
 use crate::{format_hex, parse_relay_id};
@@ -24,11 +25,14 @@ pub struct PeerCertificate {
 }
 
 impl PeerCertificate {
-    /// `connection` has just completed its handshake. Returns `None` if the peer presented no certificate.
-    pub fn from_connection(connection: &rustls::Connection) -> Option<Self> {
-        let channel_binding = connection.export_keying_material([0; 32], EXPORTER_LABEL, None).ok()?;
-        let is_server = matches!(connection, rustls::Connection::Client(_));
-        Self::from_chain(connection.peer_certificates()?.to_vec(), is_server, channel_binding)
+    /// The handshake with `peer` has just completed. Returns `None` if it presented no certificate.
+    pub fn from_handshake(peer: &TlsPeer) -> Option<Self> {
+        peer.certificates.first()?;
+        Self::from_chain(
+            peer.certificates.clone(),
+            peer.is_server,
+            peer.export_keying_material(EXPORTER_LABEL),
+        )
     }
 
     pub(crate) fn from_chain(

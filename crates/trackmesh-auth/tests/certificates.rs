@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustls::{ClientConfig, ClientConnection, Connection, HandshakeKind, ProtocolVersion, ServerConnection};
 use trackmesh_auth::{CertificateAuthority, CertificatePair, PeerCertificate, Pem, RelayTls, parse_relay_id};
-use trackmesh_transport::{build_client_config, parse_ca_roots};
+use trackmesh_transport::{TlsHandshake, build_client_config, parse_ca_roots};
 
 const LIFETIME: Duration = Duration::from_secs(3600);
 
@@ -30,14 +30,6 @@ fn build_bundle(authorities: [&CertificateAuthority; 2]) -> Pem {
 
 /// Runs a handshake in memory, and returns the server's end.
 fn run_handshake(client_config: &Arc<ClientConfig>, server: &RelayTls) -> Result<Connection, rustls::Error> {
-    connect_ends(client_config, server).map(|[server, _]| server)
-}
-
-/// Returns the server's end and the client's.
-fn connect_ends(
-    client_config: &Arc<ClientConfig>,
-    server: &RelayTls,
-) -> Result<[Connection; 2], rustls::Error> {
     let server_name = trackmesh_transport::RELAY_SERVER_NAME.try_into().unwrap();
     let mut sender = Connection::from(ClientConnection::new(client_config.clone(), server_name)?);
     let mut receiver = Connection::from(ServerConnection::new(server.server_config.clone())?);
@@ -52,7 +44,19 @@ fn connect_ends(
         (sender, receiver) = (receiver, sender);
     }
     assert!(!sender.is_handshaking());
-    Ok([sender, receiver])
+    Ok(sender)
+}
+
+/// Runs a handshake as relays do. Returns the client's certificate at the server, and the server's at the client.
+fn connect_ends(client: &RelayTls, server: &RelayTls) -> [PeerCertificate; 2] {
+    let mut client = TlsHandshake::start_client(&client.client_config).unwrap();
+    let (mut server, mut flight) = (TlsHandshake::start_server(&server.server_config).unwrap(), Vec::new());
+    for _ in 0..2 {
+        for end in [&mut client, &mut server] {
+            end.handle_input(&std::mem::take(&mut flight), &mut flight).unwrap();
+        }
+    }
+    [server, client].map(|end| PeerCertificate::from_handshake(&end.finish().unwrap().1).unwrap())
 }
 
 fn get_peer_id(connection: &Connection) -> Option<String> {
@@ -227,11 +231,7 @@ fn proof_holds_only_for_its_connection_direction_id_and_a_trusted_ca() {
     let load_relay =
         |authority, id| load_tls(&build_bundle([&old, authority]), &issue_pair(authority, id)).unwrap();
     let (hub, edge) = (load_relay(&new, "hub"), load_relay(&new, "edge"));
-    let [[edge_at_hub, hub_at_edge], [other_edge_at_hub, _]] = [(); 2].map(|()| {
-        connect_ends(&edge.client_config, &hub)
-            .unwrap()
-            .map(|end| PeerCertificate::from_connection(&end).unwrap())
-    });
+    let [[edge_at_hub, hub_at_edge], [other_edge_at_hub, _]] = [(); 2].map(|()| connect_ends(&edge, &hub));
     let is_accepted = |proof: &[u8]| hub.verify_proof(&edge_at_hub, proof).is_some();
     let renewed_edge = load_relay(&new, "edge");
     let proof = renewed_edge.build_proof(&hub_at_edge).unwrap();

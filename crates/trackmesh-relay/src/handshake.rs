@@ -5,13 +5,11 @@ use std::sync::Arc;
 
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio_rustls::TlsAcceptor;
 use trackmesh_auth::PeerCertificate;
 use trackmesh_proto::Credential;
-use trackmesh_transport::{Resolver, configure_socket};
+use trackmesh_transport::{Connection, Resolver, TlsHandshake, TlsPeer, configure_socket};
 
 use crate::Config;
-use crate::io::Connection;
 use crate::link_certificates::LinkCertificates;
 
 /// Reports each reload since the start of a handshake, including one during it.
@@ -31,13 +29,15 @@ impl PeerIdentity {
 
 pub(crate) async fn accept_peer(
     configs: ConfigReceiver,
-    stream: TcpStream,
+    mut stream: TcpStream,
 ) -> io::Result<(Connection, PeerIdentity)> {
     configure_socket(&stream)?;
-    let tls_config = configs.borrow().tls.as_ref().map(|tls| tls.server_config.clone());
-    let Some(tls_config) = tls_config else { return prepare_connection(configs, stream, None) };
-    let (stream, tls) = TlsAcceptor::from(tls_config).accept(stream).await?.into_inner();
-    prepare_connection(configs, stream, Some(tls.into()))
+    let handshake = configs.borrow().tls.as_ref().map(|tls| TlsHandshake::start_server(&tls.server_config));
+    let (records, peer) = match handshake {
+        Some(handshake) => Some(handshake.map_err(io::Error::other)?.run(&mut stream).await?).unzip(),
+        None => (None, None),
+    };
+    prepare_connection(configs, Connection::new(stream, records), peer)
 }
 
 /// Resolves a peer's address, and returns the future of the handshakes.
@@ -47,32 +47,29 @@ pub(crate) async fn dial_peer(
 ) -> io::Result<impl Future<Output = io::Result<(Connection, PeerIdentity)>>> {
     let targets = resolver.list_targets().await?;
     Ok(async move {
-        let tls_config = configs.borrow().tls.as_ref().map(|tls| tls.client_config.clone());
-        let Some(tls_config) = tls_config else {
-            return prepare_connection(configs, resolver.dial_plaintext(targets).await?, None);
-        };
-        let (stream, tls) = resolver.dial_tls(targets, &tls_config.into()).await?.into_inner();
-        prepare_connection(configs, stream, Some(tls.into()))
+        let tls_config = configs.borrow().tls.as_ref().map(|tls| tls.client_config.clone().into());
+        let (connection, peer) = resolver.dial_connection(targets, tls_config.as_ref()).await?;
+        prepare_connection(configs, connection, peer)
     })
 }
 
-/// Takes `stream` out of the tokio runtime. `tls` is `None` only on a relay without credentials,
+/// Takes `connection` out of the tokio runtime. `peer` is `None` only on a relay without credentials,
 /// whose every connection is on loopback.
 fn prepare_connection(
     configs: ConfigReceiver,
-    stream: TcpStream,
-    tls: Option<rustls::Connection>,
+    mut connection: Connection<TcpStream>,
+    peer: Option<TlsPeer>,
 ) -> io::Result<(Connection, PeerIdentity)> {
     let config = configs.borrow().clone();
     if let Some(algorithm) = &config.congestion_control {
-        algorithm.configure_socket((&stream).into())?;
+        connection.set_congestion_control(algorithm)?;
     }
-    let credential = if tls.is_some() { Credential::Anonymous } else { Credential::Trusted };
+    let credential = if peer.is_some() { Credential::Anonymous } else { Credential::Trusted };
     let mut identity = PeerIdentity { credential, certificates: None };
-    if let Some(certificate) = tls.as_ref().and_then(PeerCertificate::from_connection) {
+    if let Some(certificate) = peer.as_ref().and_then(PeerCertificate::from_handshake) {
         config.access.deny_list.check_certificate(&certificate).map_err(io::Error::other)?;
         identity.credential = certificate.relay_id.clone().map_or(Credential::Anonymous, Credential::Relay);
         identity.certificates = Some(Box::new(LinkCertificates { peer: certificate, configs }));
     }
-    Ok((Connection::new(stream.into_std()?, tls), identity))
+    Ok((connection.into_std()?, identity))
 }

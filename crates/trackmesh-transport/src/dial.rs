@@ -12,7 +12,10 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use trackmesh_proto::dial::DialPolicy;
 
-use crate::{Connector, DialEvent, RELAY_SERVER_NAME, Resolver, TlsConfig, configure_socket, create_socket};
+use crate::{
+    Connection, Connector, DialEvent, RELAY_SERVER_NAME, Resolver, TlsConfig, TlsHandshake, TlsPeer,
+    configure_socket, create_socket,
+};
 
 /// Resolves `address` and connects without TLS to the first of its loopback addresses that answers.
 pub async fn dial_plaintext(address: &str) -> io::Result<TcpStream> {
@@ -48,6 +51,22 @@ impl Resolver {
         self.record_connection(target);
         Ok(stream)
     }
+
+    /// Connects to the first of `targets` that completes its handshakes. Without `tls`, only loopback addresses are
+    /// dialled, and no peer is returned.
+    pub async fn dial_connection(
+        &self,
+        targets: Vec<SocketAddr>,
+        tls: Option<&TlsConfig>,
+    ) -> io::Result<(Connection<TcpStream>, Option<TlsPeer>)> {
+        let Some(tls) = tls else {
+            return Ok((Connection::new(self.dial_plaintext(targets).await?, None), None));
+        };
+        let (target, (connection, peer)) =
+            connect_first(&targets, |target| open_connection(target, tls.clone())).await?;
+        self.record_connection(target);
+        Ok((connection, Some(peer)))
+    }
 }
 
 async fn connect_tcp(target: SocketAddr) -> io::Result<TcpStream> {
@@ -65,17 +84,24 @@ async fn connect_tcp(target: SocketAddr) -> io::Result<TcpStream> {
 async fn connect_tls(target: SocketAddr, tls: TlsConfig) -> io::Result<TlsStream<TcpStream>> {
     let server_name = ServerName::try_from(RELAY_SERVER_NAME).expect("the constant is a DNS name");
     let stream = connect_tcp(target).await?;
-    TlsConnector::from(tls.0).connect(server_name, stream).await.map_err(|error| {
-        let hint = match (error.get_ref().and_then(|cause| cause.downcast_ref()), error.kind()) {
-            (Some(rustls::Error::InvalidCertificate(_)), _) => "; check the CA and the relay's certificate",
-            (Some(rustls::Error::InvalidMessage(_)), _) => "; the peer does not use TLS",
-            (_, io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset) => {
-                "; the peer may not use TLS"
-            }
-            _ => "",
-        };
-        io::Error::new(error.kind(), format!("TLS handshake failed: {error}{hint}"))
-    })
+    TlsConnector::from(tls.0).connect(server_name, stream).await.map_err(explain_handshake_error)
+}
+
+async fn open_connection(target: SocketAddr, tls: TlsConfig) -> io::Result<(Connection<TcpStream>, TlsPeer)> {
+    let mut stream = connect_tcp(target).await?;
+    let handshake = TlsHandshake::start_client(&tls.0).map_err(io::Error::other)?;
+    let (records, peer) = handshake.run(&mut stream).await.map_err(explain_handshake_error)?;
+    Ok((Connection::new(stream, Some(records)), peer))
+}
+
+fn explain_handshake_error(error: io::Error) -> io::Error {
+    let hint = match (error.get_ref().and_then(|cause| cause.downcast_ref()), error.kind()) {
+        (Some(rustls::Error::InvalidCertificate(_)), _) => "; check the CA and the relay's certificate",
+        (Some(rustls::Error::InvalidMessage(_)), _) => "; the peer does not use TLS",
+        (_, io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset) => "; the peer may not use TLS",
+        _ => "",
+    };
+    io::Error::new(error.kind(), format!("TLS handshake failed: {error}{hint}"))
 }
 
 /// Returns the first of `targets` that connects with its stream, or the error of each.

@@ -10,6 +10,7 @@ mod clock;
 #[cfg_attr(not(target_os = "linux"), path = "congestion/unsupported.rs")]
 mod congestion;
 mod congestion_control;
+mod connection;
 mod connector;
 mod cpu_limit;
 mod cpu_monitor;
@@ -23,6 +24,7 @@ pub use address::{AddressError, validate_address};
 pub use clock::{read_clock, to_instant};
 pub use congestion::BbrSupervisor;
 pub use congestion_control::{CongestionControl, warn_if_bbr_unavailable};
+pub use connection::{Connection, NonBlockingSocket, ReadStatus};
 pub use connector::{Connector, DialEvent};
 pub use cpu_limit::read_cpu_limit;
 pub use cpu_monitor::{report_cpu_saturation, report_cpu_shortage};
@@ -31,6 +33,6 @@ pub use memory::{compute_default_cache_bytes, read_memory_limit};
 pub use resolver::Resolver;
 pub use socket::{configure_socket, create_socket};
 pub use tls::{
-    RELAY_SERVER_NAME, TlsConfig, TlsError, build_client_config, create_crypto_provider, normalize_pem,
-    parse_ca_roots,
+    RELAY_SERVER_NAME, RecordLayer, TlsConfig, TlsError, TlsHandshake, TlsPeer, build_client_config,
+    create_crypto_provider, normalize_pem, parse_ca_roots,
 };

@@ -9,8 +9,7 @@ use tokio::net::TcpSocket;
 use crate::congestion_control::request_bbr;
 
 /// Bounds the kernel's unsent backlog, which delays a marker: 131 ms at 1 Mbit/s.
-#[cfg(any(target_os = "android", target_os = "linux"))]
-const MAX_UNSENT_BYTES: u32 = 16 * 1024;
+pub(crate) const MAX_UNSENT_BYTES: u32 = 16 * 1024;
 
 /// Returns a socket that can bind or dial `address`.
 pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -42,9 +41,17 @@ fn enlarge_receive_window(socket: &TcpSocket) -> nix::Result<()> {
 pub fn configure_socket<'a>(socket: impl Into<SockRef<'a>>) -> io::Result<()> {
     let socket = socket.into();
     request_bbr(&socket);
-    #[cfg(any(target_os = "android", target_os = "linux"))]
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    set_max_unsent_bytes(&socket, MAX_UNSENT_BYTES)?;
     socket.set_tcp_nodelay(true)
+}
+
+/// Sets `TCP_NOTSENT_LOWAT`, where the system has it.
+#[cfg_attr(not(any(target_os = "android", target_os = "linux")), allow(unused_variables))]
+pub(crate) fn set_max_unsent_bytes(socket: &socket2::Socket, byte_count: u32) -> io::Result<()> {
+    cfg_select! {
+        any(target_os = "android", target_os = "linux") => socket.set_tcp_notsent_lowat(byte_count),
+        _ => Ok(()),
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -48,7 +48,7 @@ impl IoDriver {
 
     /// Starts a session on `connection`. Closing the socket ends its registration.
     pub fn open_session(&self, connection: Connection, options: SessionOptions) -> OpenSession {
-        let descriptor = connection.as_raw_fd();
+        let descriptor = connection.get_socket().as_raw_fd();
         self.update_scheduler(|scheduler, now| {
             let session = scheduler.open_session(now, connection, options);
             let (token, interest) = (Token(session.id.0 as usize), Interest::READABLE | Interest::WRITABLE);

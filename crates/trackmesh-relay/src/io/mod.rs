@@ -1,16 +1,15 @@
 //! The data path: threads that move bytes between sockets and the protocol state machine.
 
-mod connection;
 mod driver;
 mod pool;
 mod scheduler;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use connection::Connection;
 pub(crate) use driver::IoDriver;
 use tokio::sync::{oneshot, watch};
 use trackmesh_proto::{CloseReason, PeerKind, SessionId, TokenIdentity};
+pub(crate) use trackmesh_transport::Connection;
 
 /// A session of the driver, and the notifications of its two state changes.
 pub(crate) struct OpenSession {

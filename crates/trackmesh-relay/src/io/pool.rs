@@ -10,13 +10,11 @@ use std::time::{Duration, Instant};
 
 use crossbeam_queue::SegQueue;
 use mio::Waker;
-use trackmesh_proto::limits::MAX_BATCH_BYTES;
 
-use super::connection::ReadStatus;
+use trackmesh_transport::ReadStatus;
+
 use super::scheduler::Transfer;
 
-/// One batch with its TLS framing.
-const READ_BYTES: usize = MAX_BATCH_BYTES + 4096;
 /// The duration of a small transfer, and of waking a thread.
 const MIN_TRANSFER_DURATION: Duration = Duration::from_micros(15);
 /// The work of one thread, done or queued, that pays for waking another.
@@ -38,7 +36,6 @@ pub(super) struct TransferPool {
     outstanding_count: usize,
     /// The protocol thread's time in transfers since it last slept or woke a worker.
     inline_duration: Duration,
-    scratch: Vec<u8>,
 }
 
 /// A session has at most one transfer, which bounds both queues.
@@ -69,7 +66,6 @@ impl TransferPool {
             workers: Vec::new(),
             outstanding_count: 0,
             inline_duration: Duration::ZERO,
-            scratch: vec![0; READ_BYTES],
         }
     }
 
@@ -110,7 +106,7 @@ impl TransferPool {
 
     fn run_pending_transfer(&mut self) {
         let start = Instant::now();
-        self.shared.run_pending_transfer(&mut self.scratch);
+        self.shared.run_pending_transfer();
         self.inline_duration += start.elapsed();
     }
 
@@ -134,13 +130,12 @@ impl TransferPool {
 impl Shared {
     /// A transfer that is queued as the worker parks is run by the protocol thread.
     fn run_worker(&self, index: usize) {
-        let mut scratch = vec![0; READ_BYTES];
         loop {
             while !self.is_running[index].load(SeqCst) {
                 thread::park();
             }
             while spin_until_queued(&self.pending) {
-                self.run_pending_transfer(&mut scratch);
+                self.run_pending_transfer();
                 if self.should_wake_poller.swap(false, SeqCst) {
                     self.waker.wake().expect("the waker's descriptor is open");
                 }
@@ -150,15 +145,18 @@ impl Shared {
         }
     }
 
-    fn run_pending_transfer(&self, scratch: &mut [u8]) {
+    fn run_pending_transfer(&self) {
         let Some(mut transfer) = self.pending.pop() else { return };
         let (connection, plaintext) = (&mut transfer.connection, &mut transfer.plaintext);
         if transfer.should_write {
             connection.write(plaintext);
             plaintext.clear();
         }
-        let result =
-            if transfer.should_read { connection.read(scratch, plaintext) } else { Ok(ReadStatus::Empty) };
+        let result = if transfer.should_read {
+            connection.read(|input| plaintext.extend_from_slice(input))
+        } else {
+            Ok(ReadStatus::Empty)
+        };
         self.finished.push((transfer, result));
     }
 }

@@ -16,7 +16,8 @@ use trackmesh_proto::{
     SessionOptions, Timestamp,
 };
 
-use super::connection::ReadStatus;
+use trackmesh_transport::ReadStatus;
+
 use super::{ClosedSession, Connection, EstablishedSession, OpenSession};
 
 /// Bounds how long a socket event waits to be noticed while the queue is not empty.
@@ -182,6 +183,11 @@ impl Scheduler {
                 session.is_hung_up |= event.is_read_closed() || event.is_error();
                 session.is_readable |= event.is_readable() || session.is_hung_up;
                 session.is_writable |= event.is_writable();
+                session
+                    .connection
+                    .iter_mut()
+                    .filter(|_| event.is_writable())
+                    .for_each(Connection::handle_writable);
             });
         }
         self.tasks_since_poll = 0;

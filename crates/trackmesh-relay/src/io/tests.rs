@@ -1,13 +1,14 @@
 //! The scheduler's order of work, the pool's wake-ups, and the connection's handling of a full socket.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_proto::{CloseCode, CloseReason, RelayConfig, RelayCore, SessionId, SessionOptions, Timestamp};
 
-use super::connection::ReadStatus;
+use trackmesh_transport::ReadStatus;
+
 use super::pool::TransferPool;
 use super::scheduler::{Job, Scheduler, Transfer};
 use super::{Connection, OpenSession};
@@ -113,24 +114,4 @@ fn pool_returns_every_transfer_and_interrupts_the_poll() {
         inputs.sort();
         assert!(inputs.into_iter().eq((0..TRANSFER_COUNT).map(|index| (index as u64, vec![index as u8]))));
     }
-}
-
-#[test]
-fn batch_that_the_socket_refuses_in_part_arrives_intact() {
-    let (mut connection, mut peer) = connect_pair();
-    let batch: Vec<u8> = (0..4_000_000_u32).flat_map(u32::to_le_bytes).collect();
-
-    connection.write(&batch);
-    assert!(connection.is_blocked());
-    let reader = std::thread::spawn(move || {
-        let mut received = Vec::new();
-        peer.read_to_end(&mut received).map(|_| received)
-    });
-    while connection.is_blocked() {
-        connection.write(&[]);
-        std::thread::yield_now();
-    }
-    drop(connection);
-
-    assert!(reader.join().unwrap().unwrap() == batch);
 }

@@ -14,7 +14,7 @@ pub const RELAY_SERVER_NAME: &str = "relay.trackmesh";
 
 /// Returns the cryptography of clients and relays, with the fastest cipher suite first.
 ///
-/// It is ring, because aws-lc-rs costs several times more CPU at each process start.
+/// It is ring, because the first random number of aws-lc-rs takes 50 ms. Records use only that library's ciphers.
 #[allow(deprecated, reason = "rustls deprecates ring only for its lack of post-quantum key exchange")]
 pub fn create_crypto_provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
