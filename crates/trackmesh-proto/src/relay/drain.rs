@@ -51,6 +51,6 @@ impl Drain {
 }
 
 fn has_unreplicated_records(node: &Node, forwarder: &Forwarder) -> bool {
-    forwarder.has_closing_publisher()
+    forwarder.get_inbound_state().fan_in.has_closed_publisher()
         || forwarder.get_inbound_state().local_tracks.has_unreplicated_records(&node.context)
 }

@@ -1,4 +1,6 @@
 //! The responders of a relay, indexed by prefix and by track.
+//!
+//! A closed session leaves the indexes in slices. Every iterator here skips it from the moment of its close.
 
 use std::hint::black_box;
 use std::ops::{Index, IndexMut};
@@ -16,7 +18,9 @@ use crate::{Path, Prefix, Scope, Seq};
 
 #[derive(Debug, Default)]
 pub(super) struct FanOut {
+    /// A slot without an open session has an empty one.
     responders: SlotTable<Responder>,
+    is_open: SlotTable<bool>,
     /// The sorted sessions that have each prefix in their interest set.
     interest: HashMap<Scope, ShardedMap<Prefix, SmallVec<[Slot; 4]>>>,
     /// The sessions that have a cursor for each track, sorted by slot.
@@ -35,18 +39,22 @@ struct Reader {
 impl FanOut {
     pub fn open_session(&mut self, slot: Slot) {
         self.responders.insert(slot, Responder::new(slot));
+        self.is_open.insert(slot, true);
+    }
+
+    /// Returns the session's responder, whose prefixes and cursors the caller must unindex before the slot is reused.
+    pub fn close_session(&mut self, slot: Slot) -> Responder {
+        self.is_open[slot] = false;
+        std::mem::replace(&mut self.responders[slot], Responder::new(slot))
     }
 
     pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
-        self.responders.iter_slots()
+        self.responders.iter_slots().filter(|slot| self.is_open[*slot])
     }
 
-    /// Removes a cursor of a closed session. Returns whether it had one.
-    pub fn pop_cursor(&mut self, slot: Slot) -> bool {
-        self.responders[slot]
-            .pop_cursor()
-            .inspect(|id| self.readers[*id].retain(|reader| reader.slot != slot))
-            .is_some()
+    /// Removes a cursor of a closed session.
+    pub fn unindex_cursor(&mut self, slot: Slot, id: TrackId) {
+        self.readers[id].retain(|reader| reader.slot != slot);
     }
 
     pub fn index_prefix(&mut self, slot: Slot, scope: Scope, prefix: Prefix) {
@@ -101,7 +109,7 @@ impl FanOut {
             .get(&scope)
             .into_iter()
             .flat_map(|by_prefix| path.ancestor_keys().filter_map(|key| by_prefix.get_entry(key)));
-        entries.flat_map(|(_, slots)| slots.iter().copied())
+        entries.flat_map(|(_, slots)| slots.iter().copied()).filter(|slot| self.is_open[*slot])
     }
 
     #[inline]
@@ -117,12 +125,13 @@ impl FanOut {
 
     /// Iterates over a set of a track's cursors that includes each one with an active route or a fetch.
     pub fn iter_readers(&self, id: TrackId) -> impl Iterator<Item = (Slot, &Cursor)> {
-        iter_entries(&self.readers[id]).map(|(slot, entry)| (slot, &self.responders[slot][entry]))
+        iter_entries(&self.readers[id], &self.is_open)
+            .map(|(slot, entry)| (slot, &self.responders[slot][entry]))
     }
 
     #[inline]
     pub fn handle_records(&mut self, context: &mut Context, id: TrackId, records: &NewRecords<'_>) {
-        for (slot, entry) in iter_entries(&self.readers[id]) {
+        for (slot, entry) in iter_entries(&self.readers[id], &self.is_open) {
             self.responders[slot].handle_records(context, entry, records);
         }
     }
@@ -148,14 +157,14 @@ impl FanOut {
         availability: Availability,
     ) {
         if availability == Availability::Gone {
-            for (slot, entry) in iter_entries(&self.readers[id]) {
+            for (slot, entry) in iter_entries(&self.readers[id], &self.is_open) {
                 self.responders[slot].schedule_withdrawal(context, entry, scope);
             }
         } else if let Some(state) = availability.to_announced_state()
             && let Some(by_prefix) = self.interest.get(&scope)
         {
             for (prefix, slots) in track.path.ancestor_keys().filter_map(|key| by_prefix.get_entry(key)) {
-                for slot in slots {
+                for slot in slots.iter().filter(|slot| self.is_open[**slot]) {
                     self.responders[*slot].schedule_announcement(
                         context,
                         (id, track),
@@ -169,7 +178,7 @@ impl FanOut {
 
     /// Queues the cursors that wait for a missing record, so that they look for it again (D5).
     pub fn wake_cursors(&mut self, context: &mut Context, id: TrackId, track: &Track) {
-        for (slot, entry) in iter_entries(&self.readers[id]) {
+        for (slot, entry) in iter_entries(&self.readers[id], &self.is_open) {
             self.responders[slot].wake_cursor(context, track, entry);
         }
     }
@@ -181,6 +190,9 @@ impl FanOut {
         let (readers, has_expiring_cursors) = (&mut self.readers[id], &mut self.has_expiring_cursors[id]);
         *has_expiring_cursors = false;
         readers.retain(|reader| {
+            if !self.is_open[reader.slot] {
+                return true;
+            }
             let responder = &mut self.responders[reader.slot];
             let entry = reader.entry.or_else(|| responder.find_cursor(id)).expect("a reader has a cursor");
             *has_expiring_cursors |= responder[entry].is_expiring();
@@ -193,13 +205,13 @@ impl FanOut {
 }
 
 #[inline]
-fn iter_entries(readers: &[Reader]) -> impl Iterator<Item = (Slot, EntryId)> {
-    readers.iter().filter_map(|reader| Some((reader.slot, reader.entry?)))
+fn iter_entries(readers: &[Reader], is_open: &SlotTable<bool>) -> impl Iterator<Item = (Slot, EntryId)> {
+    readers.iter().filter_map(|reader| Some((reader.slot, reader.entry?))).filter(|(slot, _)| is_open[*slot])
 }
 
 impl Readers for FanOut {
     fn list_read_seqs(&self, id: TrackId, track: &Track, seqs: &mut Vec<Seq>) {
-        for (slot, entry) in iter_entries(&self.readers[id]) {
+        for (slot, entry) in iter_entries(&self.readers[id], &self.is_open) {
             self.responders[slot].list_cursor_seqs(track, entry, seqs);
         }
     }

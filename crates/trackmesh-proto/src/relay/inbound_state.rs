@@ -82,6 +82,12 @@ impl InboundState {
         scope.iter_shares().for_each(|share| self.change_demand(context, share, prefix, change));
     }
 
+    /// A track of a closed session has its next state at once, although its timeout starts in a later slice.
+    #[inline]
+    pub fn get_local_state(&self, id: TrackId) -> LocalState {
+        self.fan_in.apply_closes(&self.store, id, self.local_tracks.get_stored_state(id))
+    }
+
     /// Returns a session that leads to `origin`.
     pub fn find_upstream_slot(&self, origin: Scope) -> Option<Slot> {
         std::iter::once(origin).chain(origin.iter_shares()).find_map(|scope| self.upstreams.get_slot(scope))
@@ -286,7 +292,7 @@ impl TrackProvider for InboundState {
                         .any(|route| route.state >= RouteState::Stalled && !scope.matches(route.origin))
                 },
             );
-        let state = self.local_tracks.get_state(id);
+        let state = self.get_local_state(id);
         let has_local_state = match state {
             LocalState::Inherited => scope.get_origin() != Some(self.local_origin),
             _ => scope.matches(self.local_origin),
@@ -330,7 +336,7 @@ impl TrackProvider for InboundState {
         let track = &self.store[id];
         let has_expired = track.eviction == Some(Eviction::Retention)
             && !track.has_skipped_records
-            && self.local_tracks.get_state(id) == LocalState::Detached
+            && self.get_local_state(id) == LocalState::Detached
             && track.log.iter_holes().next().is_some_and(|hole| hole.contains(&start));
         let has_no_supplier =
             missing.scopes.iter().all(|scope| self.get_availability(id, *scope) <= Availability::Detached);

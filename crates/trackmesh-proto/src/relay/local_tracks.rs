@@ -54,8 +54,9 @@ pub(super) struct LocalTracks {
 }
 
 impl LocalTracks {
+    /// Only a change of the state needs this. Readers use [`super::inbound_state::InboundState::get_local_state`].
     #[inline]
-    pub fn get_state(&self, id: TrackId) -> LocalState {
+    pub fn get_stored_state(&self, id: TrackId) -> LocalState {
         self.states[id]
     }
 

@@ -175,15 +175,14 @@ impl Relay {
                     // A probe asks whether the publisher is alive.
                     None if *target == SeekTarget::Age(Duration::ZERO) => true,
                     // A previous origin offers its part only after the grace period, unless the publisher returns.
-                    None if inbound_state.local_tracks.get_state(id) == LocalState::Interrupted
+                    None if inbound_state.get_local_state(id) == LocalState::Interrupted
                         && precedes_received_records(context, &inbound_state.store[id], *target) =>
                     {
                         true
                     }
                     // Between two upstreams, the cache does not show what is retained.
                     None => {
-                        !inbound_state.is_local(id)
-                            && inbound_state.local_tracks.get_state(id) == LocalState::Absent
+                        !inbound_state.is_local(id) && inbound_state.get_local_state(id) == LocalState::Absent
                     }
                 };
                 // The subscriber repeats a dropped `SEEK`, so it does not count toward the allowance.

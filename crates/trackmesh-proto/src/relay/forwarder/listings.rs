@@ -88,7 +88,7 @@ impl Forwarder {
 
     fn retry_deferred_announcements(&mut self, context: &mut Context) {
         let slots = self.fan_out.iter_slots().filter(|slot| self.fan_out[*slot].has_deferred_announcements());
-        for slot in Vec::from_iter(slots.filter(|slot| !self.is_closing(*slot))) {
+        for slot in Vec::from_iter(slots) {
             self.fan_out[slot].retry_deferred_announcements(context, &self.inbound_state.store);
         }
     }
@@ -105,10 +105,8 @@ impl Forwarder {
     /// Returns whether some client is about to free entries.
     fn refuse_client(&mut self, client: Option<Slot>) -> bool {
         // A session that is closing, or removing prefixes, may free enough entries.
-        let is_freeing = |slot| {
-            self.is_closing(slot) || self.client_demands.values().any(|demand| demand.is_removing(slot))
-        };
-        if self.fan_out.iter_slots().any(is_freeing) {
+        let is_freeing = |slot| self.client_demands.values().any(|demand| demand.is_removing(slot));
+        if !self.closed_responders.is_empty() || self.fan_out.iter_slots().any(is_freeing) {
             return true;
         }
         // Inside a cut, either count may be too low.

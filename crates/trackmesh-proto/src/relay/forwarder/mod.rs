@@ -67,8 +67,8 @@ pub(super) struct Forwarder {
     progress_times: HashMap<Scope, Timestamp>,
     samples: Samples,
     assignments: BTreeMap<OriginId, Assignment>,
-    /// The closed sessions whose state is being removed, each with its peer if that is a relay.
-    closing_sessions: BTreeMap<Slot, Option<OriginId>>,
+    /// Those of the closed sessions whose state is being removed.
+    closed_responders: BTreeMap<Slot, Responder>,
     events: VecDeque<ForwarderEvent>,
 }
 
@@ -116,7 +116,7 @@ impl Forwarder {
             overdue_scopes,
             new_claims: BTreeMap::new(),
         };
-        let (fan_out, client_demands, edit_parameters, listing_waits, quotas, closing_sessions, events) =
+        let (fan_out, client_demands, edit_parameters, listing_waits, quotas, closed_responders, events) =
             Default::default();
         Self {
             shared_claims: SharedClaims::default(),
@@ -134,7 +134,7 @@ impl Forwarder {
             listing_waits,
             awaited_lifts: BTreeSet::new(),
             quotas,
-            closing_sessions,
+            closed_responders,
             events,
         }
     }

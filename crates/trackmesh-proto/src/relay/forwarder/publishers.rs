@@ -46,11 +46,17 @@ impl Forwarder {
         }
     }
 
-    pub(super) fn remove_supplier(&mut self, context: &mut Context, slot: Slot, id: TrackId) {
+    pub(super) fn remove_supplier(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        id: TrackId,
+        is_publisher: bool,
+    ) {
         let InboundState { store, fan_in, stall_detector, .. } = &mut self.inbound_state;
         fan_in.remove_supplier(store, id, slot);
         self.pauses.remove_stream(id, slot);
-        if fan_in.is_publisher(slot) {
+        if is_publisher {
             stall_detector.remove_track(context, store, slot, id);
         }
     }

@@ -41,7 +41,7 @@ impl Forwarder {
     }
 
     pub fn expire_local_state(&mut self, context: &mut Context, id: TrackId) {
-        let timeout = self.inbound_state.local_tracks.get_state(id).get_timeout(&context.timers);
+        let timeout = self.inbound_state.local_tracks.get_stored_state(id).get_timeout(&context.timers);
         self.set_local_state(context, id, timeout.expect("a state with a timer has a timeout").1);
     }
 
@@ -93,7 +93,7 @@ impl Forwarder {
     /// One of several epochs may be the reason for a hold (S2).
     fn needs_refresh(&self, id: TrackId) -> bool {
         self.inbound_state.store[id].path_id.is_some()
-            || self.inbound_state.local_tracks.get_state(id) != LocalState::Absent
+            || self.inbound_state.get_local_state(id) != LocalState::Absent
             || self.inbound_state.fan_in.iter_suppliers(id).any(|(_, inbound)| inbound.routes.has_active())
             || self.fan_out.iter_readers(id).any(|(_, cursor)| cursor.routes.has_active())
     }
@@ -115,7 +115,7 @@ impl Forwarder {
                 self.remove_origin_if_unused(id, *origin);
             }
         }
-        let usage = match self.inbound_state.local_tracks.get_state(id).get_availability() {
+        let usage = match self.inbound_state.get_local_state(id).get_availability() {
             Availability::Gone => {
                 Usage::from_reference(self.fan_out.has_cursors(id) || self.has_queued_announcement(id))
             }

@@ -256,7 +256,8 @@ impl Forwarder {
                 }
                 RequesterEvent::RouteWithdrawn { track, was_active, is_last } => {
                     if is_last {
-                        self.remove_supplier(context, slot, track);
+                        let is_publisher = fan_in.is_publisher(slot);
+                        self.remove_supplier(context, slot, track, is_publisher);
                     }
                     if was_active {
                         self.refresh_track(context, track);

@@ -94,8 +94,7 @@ impl OriginTracks {
             self.is_claimed[id] = is_local;
             let (track, path) = (&inbound_state.store[id], inbound_state.store[id].path.clone());
             // An ended track expires at all its origins at once, so the route from another may be about to go too.
-            let has_expired =
-                track.is_ended && inbound_state.local_tracks.get_state(id) == LocalState::Absent;
+            let has_expired = track.is_ended && inbound_state.get_local_state(id) == LocalState::Absent;
             if is_local {
                 if router.add_local_track(context.now, &path) {
                     self.confirmations.delay_by_round_trips(context, 1);
