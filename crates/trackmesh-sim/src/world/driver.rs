@@ -57,7 +57,8 @@ impl World {
             let has_applied_edit = self.observations.range(observation_count..).any(|(_, observation)| {
                 matches!(observation, Observation::Subscriber(Event::EditApplied { .. }))
             });
-            if HAS_SLICE_DELAY && !has_applied_edit {
+            // On a host, input arrives between the slices of unfinished work, as in a real driver.
+            if (HAS_SLICE_DELAY || self.has_host(node)) && !has_applied_edit {
                 break;
             }
         }

@@ -10,6 +10,7 @@ mod client_moves;
 mod client_recovery;
 mod client_splits;
 mod clock_faults;
+mod closing_sessions;
 mod common;
 mod confirmations;
 mod continuous_tracks;
