@@ -140,3 +140,20 @@ closed 30 viewers, and its log shows refusals for lack of CPU.
 `export ts --linger` resumes only tracks with the same names, and `export hls` numbers segments as the encoder does. Renaming
 tracks and renumbering groups in the gateway would mean rewriting catalogs and timelines. A shell loop around `export ts` and
 ffmpeg does both jobs: across a switch to an RTMP backup that started 30 s later, the media sequence went from 18 to 22.
+
+## An outage that ends the encoder's session
+
+An outage of 9.5 s lost 11 s of a stock encoder in two of three runs. QUIC's idle timeout is the lesser of both ends' values, and the client's is 10 s,
+so a longer one on the gateway changes nothing. The next session has to supply the frames. There were three obstacles, each hidden by the one before:
+
+| Obstacle | Change |
+|---|---|
+| The new session sent only the last 3 s. | It sends 3 s more than the earlier source has been stalled, by the gateway's listing, and at most 16 s. The viewers' gateway fetches as much. |
+| `moq import` had written two catalogs meanwhile, which counted as another encoder. | A catalog may advance by 32 groups. The media tracks must still repeat a group. |
+| Audio came 3 s late. Its backlog arrives oldest first, so the highest group after 100 ms was 14 s old, and 100 earlier ones were fetched one round trip at a time. | Wait until groups arrive no faster than live ones. |
+
+## A break between the gateway and its relay
+
+20 cameras of 20 Mbit/s in one session lost 86 of 630 frames in a break of 7 s, with no notice: each session had two fixed caches of 256 MiB. Twelve small
+encoders took 707 MiB for the same reason. Larger fixed caches would have made that worse, so all encoders now share `--cache-mib`, in proportion to their rates.
+An equal share for each would let a small encoder keep 30 s while a large one loses frames. The warning compares rates with the budget, so it precedes the break.

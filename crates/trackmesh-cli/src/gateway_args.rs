@@ -44,7 +44,7 @@ pub struct GatewayArgs {
     #[arg(long, env = "TRACKMESH_GATEWAY_MAX_SESSIONS", value_name = "N", default_value_t = 16_384)]
     pub max_sessions: usize,
 
-    /// MiB of groups kept for viewers, whose send buffers share half as much again [default: 1024, or a quarter of the memory limit]
+    /// MiB of groups kept for encoders and viewers [default: a quarter of the memory limit]
     #[arg(long, env = "TRACKMESH_GATEWAY_CACHE_MIB", value_name = "N", value_parser = clap::value_parser!(u32).range(16..))]
     pub cache_mib: Option<u32>,
 

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use trackmesh_moq::{CertificateFiles, Gateway, GatewayConfig, GatewayError};
 use trackmesh_service::{Signals, raise_descriptor_limit};
-use trackmesh_transport::{read_cpu_limit, read_memory_limit, warn_if_bbr_unavailable};
+use trackmesh_transport::{compute_default_cache_bytes, read_cpu_limit, warn_if_bbr_unavailable};
 
 use crate::client_args::convert_error;
 use crate::error::CliError;
@@ -50,7 +50,6 @@ async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {
     let signals = Signals::register()?;
     let descriptor_limit = raise_descriptor_limit()?;
     warn_if_bbr_unavailable();
-    let default_cache_bytes = (read_memory_limit().unwrap_or(u64::MAX) / 4).min(1 << 30);
     let client_options = args.client.build_options("gateway")?;
     let token = client_options.token.clone();
     let config = GatewayConfig {
@@ -62,7 +61,7 @@ async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {
         allowed_origins: args.allow_origin,
         max_sessions: args.max_sessions,
         descriptor_limit,
-        cache_bytes: args.cache_mib.map_or(default_cache_bytes, |mib| u64::from(mib) << 20),
+        cache_bytes: args.cache_mib.map_or(compute_default_cache_bytes() as u64, |mib| u64::from(mib) << 20),
         relays: args.client.relays,
         client_options,
         prefixes: args.prefix.into_iter().collect(),

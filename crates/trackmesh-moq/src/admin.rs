@@ -88,6 +88,7 @@ async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
         ),
         ("sessions", "Established sessions.", context.sessions.count_sessions() as f64),
         ("viewers", "Established sessions that are not encoders.", context.sessions.count_viewers() as f64),
+        ("cache_bytes", "The cached groups of encoders and viewers.", context.memory.get_used_bytes() as f64),
         (
             "utilization_ratio",
             "The share of time in which the threads are busy.",

@@ -31,7 +31,7 @@ pub struct GatewayConfig {
     pub max_sessions: usize,
     /// The process's `RLIMIT_NOFILE`.
     pub descriptor_limit: u64,
-    /// Bounds the groups that are kept for viewers. Their send buffers share half as much again.
+    /// Bounds the groups that are kept for encoders and viewers.
     pub cache_bytes: u64,
 }
 

@@ -12,6 +12,7 @@ use crate::config::GatewayConfig;
 use crate::descriptors::DescriptorBudget;
 use crate::egress::EgressHandle;
 use crate::load::Load;
+use crate::memory::MemoryBudget;
 use crate::session_table::SessionTable;
 
 const RENEWAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,6 +29,7 @@ pub(crate) struct Context {
     pub egress: EgressHandle,
     pub sessions: SessionTable,
     pub load: Load,
+    pub memory: MemoryBudget,
     pub descriptors: DescriptorBudget,
 }
 

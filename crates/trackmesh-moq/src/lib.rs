@@ -17,6 +17,7 @@ mod ingest;
 mod listeners;
 mod lite;
 mod load;
+mod memory;
 mod message;
 mod names;
 mod origin;

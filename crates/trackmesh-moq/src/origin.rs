@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
+use moq_net::cache::Pool;
 use moq_net::{Hop, broadcast, origin};
 
 /// How late an encoder's group may be before it is skipped. QUIC's backoff can double a break of one retention.
 pub(crate) const MAX_RECOVERY_AGE: Duration = Duration::from_secs(20);
 
-/// Returns an origin that caches at most about `cache_bytes` of groups. All origins of a gateway have the same `hop`, so
+/// Returns an origin that caches its groups in `pool`. All origins of a gateway have the same `hop`, so
 /// that none accepts an announcement of another from a client.
-pub(crate) fn spawn_origin(hop: Hop, cache_bytes: u64) -> origin::Producer {
+pub(crate) fn spawn_origin(hop: Hop, pool: Pool) -> origin::Producer {
     let mut config = origin::Config::default();
     config.hop = hop;
     // A version that carries no max age would otherwise limit the recovery from a break to 5 s.
     config.default_max_age = MAX_RECOVERY_AGE;
-    config.pool.resize(cache_bytes);
+    config.pool = pool;
     // An updated route is another encoder here, and never a transient path through a cluster.
     config.update_hold = Duration::ZERO;
     moq_tokio::origin::spawn_config(config)

@@ -5,6 +5,7 @@
 use std::io;
 use std::net::UdpSocket;
 use std::sync::Arc;
+use std::time::Instant;
 
 use hyper::StatusCode;
 use moq_tokio::quic::DEFAULT_MAX_STREAMS;
@@ -69,6 +70,7 @@ pub(crate) async fn accept_connection(
         transport: Transport::Quic,
         target: String::new(),
         connection: Some(connection.clone()),
+        start_time: Instant::now(),
     };
     let session = if handshake
         .and_then(|data| data.protocol)
@@ -85,6 +87,7 @@ pub(crate) async fn accept_connection(
         let protocol = request.protocols.iter().find(|protocol| moq_net::ALPNS.contains(&protocol.as_str()));
         let response =
             protocol.map_or(ConnectResponse::OK, |protocol| ConnectResponse::OK.with_protocol(protocol));
+        link.start_time = Instant::now();
         request.respond(response).await?
     } else {
         Session::raw(connection)

@@ -21,6 +21,7 @@ use crate::context::{Context, Phase};
 use crate::descriptors::DescriptorBudget;
 use crate::egress::Egress;
 use crate::listeners::{bind_listeners, bind_tcp_listener, bind_udp_socket};
+use crate::memory::{MemoryBudget, follow_memory};
 use crate::refusal::Refusal;
 use crate::reload::{follow_certificate, reload_until_stop};
 use crate::session::{ClientSession, HandshakeError};
@@ -60,7 +61,10 @@ impl Gateway {
             .map_err(|error| GatewayError::QuicListener(address, error))?;
 
         let token = watch::Sender::new(config.client_options.token.clone());
-        let (egress, egress_handle) = Egress::connect(&config, policy.subscribe(), token.subscribe()).await?;
+        let memory = MemoryBudget::new(config.cache_bytes);
+        let (egress, egress_handle) =
+            Egress::connect(&config, memory.viewer_pool.clone(), policy.subscribe(), token.subscribe())
+                .await?;
         let (reloads, phase, sessions, load) = Default::default();
         let context = Arc::new(Context {
             descriptors: DescriptorBudget::new(config.descriptor_limit, config.relays.len()),
@@ -73,6 +77,7 @@ impl Gateway {
             egress: egress_handle,
             sessions,
             load,
+            memory,
         });
         let (mut services, mut admin) = (JoinSet::new(), None);
         if let Some(address) = context.config.admin {
@@ -81,6 +86,7 @@ impl Gateway {
             admin = Some(display(address));
         }
         services.spawn(load::follow_load(context.clone()));
+        services.spawn(follow_memory(context.clone()));
         services.spawn(follow_certificate(context.certificate.clone()));
         services.spawn(context.clone().monitor_renewals());
         services.spawn(context.clone().retry_refused_renewals());

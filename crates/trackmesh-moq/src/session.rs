@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use moq_net::goaway::Goaway;
 use moq_net::{Role, SessionError, web_transport_trait};
 use tokio::sync::{oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 use tracing::Instrument;
 use trackmesh::CloseCode;
 use trackmesh_proto::{Authorizer, EXPIRY_CHECK_INTERVAL};
@@ -26,6 +26,10 @@ use crate::session_table::{Activity, SessionKind, SessionStatus};
 
 /// The time between two updates of a session's counters and buffer sizes.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A WebTransport session is not closed before this age. Chromium's renderer crashes if the close arrives while the
+/// page is finishing its first stream (`journal/gateway-refusals.md`).
+const MIN_WEBTRANSPORT_LIFETIME: Duration = Duration::from_millis(500);
 
 /// The failure of one client's handshake.
 pub(crate) type HandshakeError = Box<dyn std::error::Error + Send + Sync>;
@@ -46,6 +50,17 @@ pub(crate) struct Link {
     /// The path and query of its URL. Raw QUIC has them in `SETUP` instead.
     pub target: String,
     pub connection: Option<noq::Connection>,
+    /// When the transport accepted the session.
+    pub start_time: Instant,
+}
+
+impl Link {
+    async fn wait_until_closable(&self) {
+        if let (Transport::WebTransport, Some(connection)) = (self.transport, &self.connection) {
+            let deadline = self.start_time + MIN_WEBTRANSPORT_LIFETIME;
+            drop(timeout_at(deadline.into(), connection.closed()).await);
+        }
+    }
 }
 
 /// An established session.
@@ -84,7 +99,9 @@ where
     let (access, kind) = match async { admit_client(&context, access?, role).await }.await {
         Ok(admission) => admission,
         Err(refusal) => {
-            handshake.close(refuse_client(refusal));
+            let error = refuse_client(refusal);
+            link.wait_until_closable().await;
+            handshake.close(error);
             return Ok(None);
         }
     };
@@ -120,12 +137,18 @@ where
         activity: Activity::default(),
     };
     let entry = context.sessions.insert_session(status, context.config.max_sessions);
-    let entry = entry.map_err(|refusal| session.abort(refuse_client(refusal))).ok();
-    Ok(entry.map(|(id, overload_signal)| ClientSession {
-        client: Client { context, id, session, link, access },
-        ingest,
-        overload_signal,
-    }))
+    match entry {
+        Ok((id, overload_signal)) => {
+            let client = Client { context, id, session, link, access };
+            Ok(Some(ClientSession { client, ingest, overload_signal }))
+        }
+        Err(refusal) => {
+            let error = refuse_client(refusal);
+            link.wait_until_closable().await;
+            session.abort(error);
+            Ok(None)
+        }
+    }
 }
 
 /// An encoder is admitted at any load, because all of its viewers depend on it.
@@ -136,6 +159,8 @@ async fn admit_client(
 ) -> Result<(Access, SessionKind), Refusal> {
     if *context.phase.borrow() != Phase::Serving {
         return Err(Refusal::Draining);
+    } else if context.sessions.count_sessions() >= context.config.max_sessions {
+        return Err(Refusal::TooManySessions { max_sessions: context.config.max_sessions });
     }
     if !access.publishable.is_empty() && role.map_or(access.is_authenticated, |role| role == Role::Publisher)
     {

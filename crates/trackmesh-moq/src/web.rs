@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 use bytes::Bytes;
 use http_body_util::Full;
@@ -71,7 +72,13 @@ impl WebServer {
             .with_session_config(config)
             .with_alpn(&protocol)
             .accept();
-        let link = Link { address, transport: Transport::WebSocket, target, connection: None };
+        let link = Link {
+            address,
+            transport: Transport::WebSocket,
+            target,
+            connection: None,
+            start_time: Instant::now(),
+        };
         accept_session(self.context.clone(), crate::websocket::Session(session), link).await
     }
 

@@ -148,6 +148,11 @@ impl Publisher {
         Ok(self.driver.shared.update(|state, now| state.role.core.renew_token(now, token.into()))?)
     }
 
+    /// Replaces `limits.cache_bytes`, so that several publishers can share one budget.
+    pub fn set_cache_bytes(&self, cache_bytes: usize) {
+        self.driver.shared.update(|state, now| state.role.core.set_cache_bytes(now, cache_bytes));
+    }
+
     /// Returns this end's view of the active session, or `None` while reconnecting.
     pub fn get_session_status(&self) -> Option<SessionStatus> {
         self.driver.shared.lock().role.core.get_session_status(read_clock())

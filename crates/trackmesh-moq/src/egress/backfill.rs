@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use trackmesh::{Epoch, FetchError, Frame};
 
 use super::fetch::get_read_ahead_count;
+use crate::ingest::MAX_OVERLAP_DURATION;
 use crate::message::{Message, parse_timestamp};
 
 /// Bounds the media that is fetched, and separately the time for which live frames are held.
@@ -55,9 +56,14 @@ impl Backfill {
         self.is_started = true;
     }
 
+    /// Returns a backfill from MoQ group `sequence`, for the next session of an encoder that has had an outage.
+    pub(super) fn resume_encoder(timescale: Option<Timescale>, sequence: u64) -> Self {
+        Self { target: (sequence, MAX_OVERLAP_DURATION), is_started: true, ..Self::new(timescale) }
+    }
+
     /// Adds the MoQ groups from `sequence` that are younger than `max_age`.
     pub(super) fn extend_target(&mut self, sequence: u64, max_age: Duration) {
-        self.target = (self.target.0.min(sequence), self.target.1.max(max_age).min(MAX_BACKFILL_DURATION));
+        self.target = (self.target.0.min(sequence), self.target.1.max(max_age.min(MAX_BACKFILL_DURATION)));
     }
 
     pub(super) fn has_expired(&self) -> bool {

@@ -106,10 +106,13 @@ impl Broadcast {
     /// Returns what the mesh has for a new encoder with `source_id`.
     pub(super) fn build_listing(&self, source_id: u64) -> BroadcastListing {
         let runs = [&self.sources, &self.track_sources].map(|sources| sources.find_latest_run(source_id));
-        let mut listing = BroadcastListing {
-            earlier_source: runs.into_iter().flatten().max().map(|(_, source)| source),
-            ..Default::default()
-        };
+        let earlier_source = runs.into_iter().flatten().max().map(|(_, source)| source);
+        let stall_duration = [&self.sources, &self.track_sources]
+            .into_iter()
+            .filter_map(|sources| sources.get_stall_duration(earlier_source?))
+            .min()
+            .unwrap_or_default();
+        let mut listing = BroadcastListing { earlier_source, stall_duration, ..Default::default() };
         for (track, source) in self.sparse_epoch_counts.keys().take(MAX_TRACKS) {
             let is_from_encoder =
                 is_same_broadcast(source.id, source_id) || self.sources.find_source(source.id).is_some();

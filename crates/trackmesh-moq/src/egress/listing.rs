@@ -18,6 +18,8 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct BroadcastListing {
     /// That of the encoder's latest session or run.
     pub earlier_source: Option<Source>,
+    /// For how long that has been stalled.
+    pub stall_duration: Duration,
     /// The tracks of all sources that viewers may have requested by name. The encoder's catalog names its continuous ones.
     pub track_names: Vec<String>,
     /// Those of them that may be from `pub`: their source has no catalog, and is not the encoder's.

@@ -104,6 +104,7 @@ impl Egress {
     /// Connects to the relays, and starts listing `config.prefixes`.
     pub(crate) async fn connect(
         config: &GatewayConfig,
+        pool: moq_net::cache::Pool,
         mut policy: watch::Receiver<AccessPolicy>,
         token: watch::Receiver<Option<String>>,
     ) -> Result<(Self, EgressHandle), trackmesh::Error> {
@@ -115,8 +116,7 @@ impl Egress {
         let (start_sender, start_receiver) = mpsc::unbounded_channel();
         let (fetch_sender, fetch_receiver) = mpsc::unbounded_channel();
         let (encoder_sender, encoder_receiver) = mpsc::unbounded_channel();
-        let mut directory =
-            Directory::new(spawn_origin(moq_net::Hop::random(), config.cache_bytes), request_sender);
+        let mut directory = Directory::new(spawn_origin(moq_net::Hop::random(), pool), request_sender);
         directory.set_denied_prefixes(policy.borrow_and_update().deny_list.prefixes.clone());
         let unlisted_prefix_count = watch::Sender::new(config.prefixes.len());
         let activity =
@@ -306,6 +306,7 @@ impl Egress {
             fetch_id
         });
         if writer.has_diverged() {
+            log_limited!(info, 10, track = %path, "the encoder's new session does not continue the track");
             self.replace_announcement(&get_broadcast_prefix(path));
         } else if writer.ends_cleanly(false) && !writer.is_starting() {
             self.get_track(path).end_writer(false);

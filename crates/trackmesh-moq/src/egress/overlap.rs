@@ -12,6 +12,9 @@ use super::writer::INCOMPLETE_GROUP_ERROR;
 /// It is also how long the new session may take to continue a group after it has begun a later one.
 const MAX_OVERLAP_DURATION: Duration = Duration::from_secs(1);
 
+/// The catalogs that an encoder may write during an outage, of which its next session sends only the newest.
+const MAX_CATALOG_ADVANCE: u64 = 32;
+
 /// What to do with a group that begins.
 pub(super) enum GroupAction {
     Create,
@@ -54,11 +57,12 @@ impl Overlap {
 
     pub(super) fn start_group(&mut self, sequence: u64) -> GroupAction {
         self.is_behind &= sequence < self.min_sequence;
-        // An encoder that has restarted with higher group numbers repeats no group that could differ. The next group
+        // An encoder that has restarted with higher group numbers repeats no group that could differ. A later group
         // of a catalog is complete in itself.
         if !self.is_behind && std::mem::take(&mut self.is_unlinked) {
+            let max_advance = if self.is_catalog { MAX_CATALOG_ADVANCE } else { 0 };
             self.has_diverged |=
-                self.log.get_last_sequence().is_some_and(|last| sequence > last + u64::from(self.is_catalog));
+                self.log.get_last_sequence().is_some_and(|last| sequence > last + max_advance);
         }
         let suspended_group = self.suspended_groups.extract_if(.., |group| group.sequence == sequence).next();
         let (repeated_frame_count, action) = match suspended_group {

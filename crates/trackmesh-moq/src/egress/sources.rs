@@ -1,6 +1,7 @@
 //! Which of a broadcast's encoders its viewers get. The mesh selects for each track, and one at a time.
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::{Duration, Instant};
 
 use trackmesh::{Source, SourceState};
 
@@ -22,6 +23,8 @@ pub(super) struct Sources {
 struct TrackCounts {
     listed: u32,
     live: u32,
+    /// When its last live track stalled.
+    stall_time: Option<Instant>,
 }
 
 const MIN_SOURCE: Source = Source { priority: 0, start_time: 0, id: 0 };
@@ -39,6 +42,9 @@ impl Sources {
         {
             *count = *count + u32::from(state >= min_state) - u32::from(previous_state >= min_state);
         }
+        if counts.live == 0 && previous_state == SourceState::Live {
+            counts.stall_time = Some(Instant::now());
+        }
         self.by_start_time.extend((counts.live > 0).then_some((source.start_time, source)));
         if counts.listed > 0 {
             self.by_rank.insert((counts.live > 0, source));
@@ -53,6 +59,12 @@ impl Sources {
 
     pub(super) fn is_live(&self, source: Source) -> bool {
         self.by_rank.contains(&(true, source))
+    }
+
+    /// Returns for how long `source` has been stalled, which is unbounded if it has never been seen live.
+    pub(super) fn get_stall_duration(&self, source: Source) -> Option<Duration> {
+        let counts = self.counts.get(&source).filter(|counts| counts.live == 0)?;
+        Some(counts.stall_time.map_or(Duration::MAX, |time| time.elapsed()))
     }
 
     pub(super) fn find_oldest_live_source(&self) -> Option<Source> {

@@ -382,7 +382,7 @@ impl TrackWriter {
         self.overlap.is_unlinked = has_paused;
         (self.cursor, self.migration_sequence) = (None, self.producer.latest());
         if let Some(sequence) = self.overlap.end_session(self.open_group.take()) {
-            self.backfill.insert(Backfill::new(self.timescale)).set_target(sequence, MAX_BACKFILL_DURATION);
+            self.backfill = Some(Backfill::resume_encoder(self.timescale, sequence));
         }
     }
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use trackmesh::{Path, Prefix, Publisher, Source};
+use trackmesh::{Path, Prefix, Source};
 use trackmesh_auth::AccessPolicy;
 
 use super::DRAIN_TIMEOUT;
@@ -22,6 +22,7 @@ use super::track::{CopyOutcome, copy_track};
 use crate::context::Phase;
 use crate::egress::LiftedDenials;
 use crate::lite::Draft;
+use crate::memory::MeteredPublisher;
 use crate::names::{TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix};
 use crate::origin::MAX_RECOVERY_AGE;
 use crate::refusal::Refusal;
@@ -53,10 +54,10 @@ pub(super) struct BroadcastCopy {
     pub origin: origin::Consumer,
     pub broadcast: broadcast::Consumer,
     pub version: moq_net::Version,
-    /// Whether the mesh has the broadcast from an earlier session of the same encoder.
-    pub is_migration: bool,
+    /// The media to copy again, if the mesh has the broadcast from an earlier session of the same encoder.
+    pub overlap_duration: Option<Duration>,
     pub prefix: Prefix,
-    pub publisher: Publisher,
+    pub publisher: Arc<MeteredPublisher>,
     /// Only this broadcast's tracks belong to it, so it is ranked, and stalls, apart from the session's others.
     pub source: Source,
     pub policy: watch::Receiver<AccessPolicy>,

@@ -1,17 +1,19 @@
 //! The mesh track that carries one MoQ track. It outlives a subscription that the client aborts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use moq_net::{Datagram, frame, track};
 use tokio::time::Instant;
-use trackmesh::{Error, Path, Publisher, Source, TrackHandle, TrackOptions};
+use trackmesh::{Error, Path, Source, TrackHandle, TrackOptions};
 
+use crate::memory::MeteredPublisher;
 use crate::message::Message;
 
 /// Dropping it ends the mesh track. Viewers see an abort unless `TrackEnd` was written.
 pub(super) struct MeshTrack {
-    publisher: Publisher,
+    publisher: Arc<MeteredPublisher>,
     source: Source,
     path: Path,
     epoch: EpochState,
@@ -38,7 +40,7 @@ struct EpochState {
 
 impl MeshTrack {
     /// The mesh does not have the track until [`Self::write_info`] or [`Self::mark_absent`].
-    pub(super) fn new(publisher: Publisher, source: Source, path: Path) -> Self {
+    pub(super) fn new(publisher: Arc<MeteredPublisher>, source: Source, path: Path) -> Self {
         Self { publisher, source, path, epoch: EpochState::default() }
     }
 
@@ -209,6 +211,7 @@ impl MeshTrack {
 
     fn write_frame(&self, is_group_start: bool, payload: &[u8]) -> Result<(), Error> {
         let handle = self.epoch.handle.expect("`write_info` precedes the first frame");
+        self.publisher.record_write(payload.len());
         self.publisher.write_frame(handle, is_group_start, payload)
     }
 }

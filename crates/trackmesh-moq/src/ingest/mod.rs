@@ -27,17 +27,18 @@ pub(crate) use self::broadcast::MAX_TRACKS;
 pub(crate) use self::catalog::{MAX_CATALOG_BYTES, is_catalog_name};
 use self::source_ids::SourceIds;
 pub(crate) use self::source_ids::{get_run_id_range, is_same_broadcast, may_be_same_encoder};
+pub(crate) use self::track_start::MAX_OVERLAP_DURATION;
+use self::track_start::compute_overlap_duration;
 use crate::access::Access;
 use crate::context::Context;
 use crate::egress::{BroadcastListing, ListingRequest, serve_listings};
+use crate::memory::MeteredPublisher;
 use crate::names::{get_broadcast_name, parse_broadcast_prefix};
 use crate::origin::{resolve_again, spawn_origin};
 use crate::refusal::{Refusal, truncate_text};
 
 /// Live broadcasts of one session. An encoder has one for each camera.
 pub(crate) const MAX_BROADCASTS: usize = 1024;
-/// Bounds the groups that one encoder has sent and the MoQ library still holds, and separately their copy for the mesh.
-const CACHE_BYTES: usize = 256 << 20;
 /// How long past groups can be fetched: the age that hang encoders declare, on which HLS playlists rely.
 const CACHE_DURATION: Duration = Duration::from_secs(30);
 /// After the MoQ session has closed, bounds the copying of its last groups, and then their delivery.
@@ -56,7 +57,7 @@ pub(crate) struct Ingest {
     source_priority: u8,
     source_ids: SourceIds,
     /// Connected at the first announcement, so a viewer costs the relay no session.
-    publisher: Option<Publisher>,
+    publisher: Option<Arc<MeteredPublisher>>,
     /// By whether the listings need the client's token.
     listing_senders: HashMap<bool, mpsc::UnboundedSender<ListingRequest>>,
     /// For the relay sessions of `publisher` and of the listings.
@@ -82,9 +83,11 @@ impl Ingest {
         let mut client_options = context.config.client_options.clone();
         client_options.token = access.token.clone();
         (client_options.limits.cache_bytes, client_options.timers.cache_duration) =
-            (CACHE_BYTES, CACHE_DURATION);
-        let (origin, source_priority) =
-            (spawn_origin(context.egress.origin.hop(), CACHE_BYTES as u64), access.source_priority);
+            (context.memory.get_publisher_bytes() as usize, CACHE_DURATION);
+        let (origin, source_priority) = (
+            spawn_origin(context.egress.origin.hop(), context.memory.encoder_pool.clone()),
+            access.source_priority,
+        );
         let (source_ids, publisher, announced, retracted, names, broadcasts) = Default::default();
         Self {
             origin,
@@ -168,7 +171,7 @@ impl Ingest {
             origin: self.origin.consume(),
             broadcast,
             version,
-            is_migration: false,
+            overlap_duration: None,
             prefix,
             source: Source { id: source_id, ..publisher.create_source(self.source_priority) },
             publisher,
@@ -183,12 +186,12 @@ impl Ingest {
         };
         let context = self.context.clone();
         let copy_tracks = async move {
-            let BroadcastListing { earlier_source, track_names, mut foreign_track_names } =
+            let BroadcastListing { earlier_source, stall_duration, track_names, mut foreign_track_names } =
                 listing.await.unwrap_or_default();
             // An encoder that moves outranks its earlier session, and keeps its rank among the other encoders.
             if let Some(Source { id, start_time, .. }) = earlier_source.filter(|_| may_continue) {
                 (copy.source.id, copy.source.start_time) = (id, start_time.saturating_add(1));
-                copy.is_migration = true;
+                copy.overlap_duration = Some(compute_overlap_duration(stall_duration));
             }
             foreign_track_names.retain(|name| !copy.extra_track_names.contains(name));
             copy.foreign_track_names = foreign_track_names;
@@ -248,7 +251,7 @@ impl Ingest {
         Ok(())
     }
 
-    async fn connect_publisher(&mut self) -> Result<Publisher, Refusal> {
+    async fn connect_publisher(&mut self) -> Result<Arc<MeteredPublisher>, Refusal> {
         if let Some(publisher) = &self.publisher {
             return Ok(publisher.clone());
         }
@@ -265,7 +268,7 @@ impl Ingest {
         if let Some(token) = gateway_token {
             self.token_renewal.spawn(follow_token(publisher.clone(), token));
         }
-        Ok(self.publisher.insert(publisher).clone())
+        Ok(self.publisher.insert(self.context.memory.register_publisher(publisher)).clone())
     }
 
     /// Delivers what the closed MoQ session had sent, and ends its tracks.

@@ -21,6 +21,8 @@ use crate::refusal::Refusal;
 
 /// The age of the groups that the client sends at the subscription.
 pub(super) const MAX_AGE: Duration = Duration::from_secs(5);
+/// A migrated encoder sends this much more than its overlap, because a fetch of each further group takes a round trip.
+const OVERLAP_MARGIN: Duration = Duration::from_secs(2);
 /// After a track's end, missing groups are awaited until none has arrived for this long. The encoder may have skipped them.
 const LATE_GROUP_TIMEOUT: Duration = Duration::from_secs(2);
 const LATE_GROUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -53,8 +55,12 @@ pub(super) async fn copy_track(
     let is_catalog = is_catalog_name(input.name());
     let mut catalog = (is_catalog && input.name() != COMPRESSED_CATALOG_NAME).then(Catalog::default);
     // Only the newest group of a catalog is valid.
-    let max_age = if is_catalog { Duration::ZERO } else { MAX_AGE };
-    let (version, is_migration) = (broadcast.version, broadcast.is_migration && !was_absent);
+    let max_age = if is_catalog {
+        Duration::ZERO
+    } else {
+        broadcast.overlap_duration.map_or(MAX_AGE, |overlap| overlap + OVERLAP_MARGIN)
+    };
+    let (version, is_migration) = (broadcast.version, broadcast.overlap_duration.is_some() && !was_absent);
     // Both would copy earlier groups.
     let [is_migration, was_absent] =
         [is_migration, was_absent].map(|flag| flag && !broadcast.was_denied(input.name()));
@@ -67,7 +73,8 @@ pub(super) async fn copy_track(
         if !version.is_lite() && broadcast.was_denied(input.name()) {
             lift_age = lift_age.map(|age| if age < MAX_AGE { Duration::ZERO } else { age });
         }
-        find_track_start(&input, sequence, version, is_migration, was_absent, lift_age)
+        let overlap_duration = broadcast.overlap_duration.filter(|_| is_migration);
+        find_track_start(&input, sequence, version, overlap_duration, was_absent, lift_age)
     };
     let wait_for_removal = || async {
         broadcast.wait_for_catalogs(|tracks| is_continuous && !tracks.is_continuous(input.name())).await;

@@ -18,13 +18,17 @@ const MAX_BACKLOG_FRAMES: u64 = 60;
 const NEW_TRACK_BACKLOG_FACTOR: u32 = 4;
 /// The groups that a moq-lite client has at the subscription usually begin to arrive within this time, in any order.
 pub(super) const REORDER_DURATION: Duration = Duration::from_millis(100);
+/// The groups of 10 ms audio that begin within [`REORDER_DURATION`].
+const MAX_LIVE_GROUPS: u64 = 10;
 /// They span the backlog of a subscription, which is about 250 groups of audio.
 const PROBE_OFFSETS: [u64; 8] = [1, 2, 4, 8, 16, 32, 64, 128];
 /// Bounds the search on a track that begins a group in every round trip.
 const MAX_PROBE_ROUNDS: usize = 4;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-/// The media before the newest group that a migrated encoder sends again: the longest outage that its tracks outlast.
+/// The media before the newest group that a migrated encoder sends again, if its earlier session has not stalled.
 const OVERLAP_DURATION: Duration = RECONNECTION_TIMEOUT;
+/// That after the longest outage that its tracks outlast: QUIC's idle timeout of 10 s, and the time to reconnect.
+pub(crate) const MAX_OVERLAP_DURATION: Duration = Duration::from_secs(16);
 /// That of the shortest audio frames. Frames that are much closer have their arrival time as their timestamp.
 const MIN_FRAME_INTERVAL: Duration = Duration::from_micros(2500);
 /// Without timestamps, [`OVERLAP_DURATION`] is this many frames of video, or this many bytes of audio.
@@ -46,13 +50,18 @@ pub(super) struct TrackStart {
     pub timestamp_limit: Option<(u64, Timestamp)>,
 }
 
+/// Returns the media that an encoder sends again, whose earlier session has been stalled for `stall_duration`.
+pub(super) fn compute_overlap_duration(stall_duration: Duration) -> Duration {
+    OVERLAP_DURATION.saturating_add(stall_duration).min(MAX_OVERLAP_DURATION)
+}
+
 /// `first_sequence` is that of the first group that the subscription has delivered. On IETF versions it is the newest.
-/// `lift_age` is the time since the gateway last lifted a denial of the track.
+/// A migration has an `overlap_duration`. `lift_age` is the time since the gateway last lifted a denial of the track.
 pub(super) async fn find_track_start(
     input: &track::Consumer,
     first_sequence: u64,
     version: Version,
-    is_migration: bool,
+    overlap_duration: Option<Duration>,
     was_absent: bool,
     lift_age: Option<Duration>,
 ) -> TrackStart {
@@ -63,19 +72,25 @@ pub(super) async fn find_track_start(
     let mut fetched_groups = Vec::new();
     let newest_sequence = match version.is_lite() {
         // An earlier start only adds overlap, but a probe that exceeds its timeout can lose a live group.
-        true if is_migration && max_age.is_none() => {
-            sleep(REORDER_DURATION).await;
-            input.latest().unwrap_or(first_sequence)
+        true if overlap_duration.is_some() && max_age.is_none() => {
+            wait_for_backlog(input, first_sequence).await
         }
         true => find_newest_sequence(input, first_sequence, &mut fetched_groups).await,
         false => first_sequence,
     };
     let deadline = Instant::now() + FETCH_TIMEOUT;
-    let sequence = if is_migration {
+    let sequence = if let Some(duration) = overlap_duration {
         let mut overlap_groups = Vec::new();
-        let fetch = fetch_overlap(input, newest_sequence, version, max_age, &mut overlap_groups);
+        let fetch = fetch_overlap(input, newest_sequence, version, duration, max_age, &mut overlap_groups);
         drop(timeout(OVERLAP_FETCH_TIMEOUT, fetch).await);
         let start_sequence = overlap_groups.last().map_or(newest_sequence, |group| group.sequence);
+        tracing::debug!(
+            track = input.name(),
+            start_sequence,
+            newest_sequence,
+            ?duration,
+            "fetched the overlap"
+        );
         fetched_groups.extend(overlap_groups);
         start_sequence
     } else if newest_sequence == 0
@@ -162,12 +177,13 @@ fn start_fetch(input: &track::Consumer, sequence: u64, version: Version) -> kio:
     fetch
 }
 
-/// Appends to `groups`, newest first, those that hold the [`OVERLAP_DURATION`] before group `end_sequence`.
+/// Appends to `groups`, newest first, those that hold the `overlap_duration` before group `end_sequence`.
 /// Together they last less than `max_age`. The newest group is no longer than they are, so each ended within `max_age`.
 async fn fetch_overlap(
     input: &track::Consumer,
     mut end_sequence: u64,
     version: Version,
+    overlap_duration: Duration,
     max_age: Option<Duration>,
     groups: &mut Vec<group::Consumer>,
 ) {
@@ -198,7 +214,7 @@ async fn fetch_overlap(
                 return;
             }
             groups.push(group);
-            if is_overlap_complete(duration, frame_count, byte_count) {
+            if is_overlap_complete(overlap_duration, duration, frame_count, byte_count) {
                 return;
             }
         }
@@ -209,12 +225,31 @@ async fn fetch_overlap(
 }
 
 /// `duration` is that between the timestamps of the first and the last of `frame_count` frames.
-fn is_overlap_complete(duration: Duration, frame_count: u32, byte_count: usize) -> bool {
+fn is_overlap_complete(
+    overlap_duration: Duration,
+    duration: Duration,
+    frame_count: u32,
+    byte_count: usize,
+) -> bool {
     let min_duration = MIN_FRAME_INTERVAL * frame_count;
-    duration.max(min_duration) >= OVERLAP_DURATION
+    let scale = overlap_duration.div_duration_f64(OVERLAP_DURATION);
+    duration.max(min_duration) >= overlap_duration
         || duration < min_duration / 2
-            && frame_count >= UNTIMED_OVERLAP_FRAMES
-            && byte_count >= UNTIMED_OVERLAP_BYTES
+            && f64::from(frame_count) >= f64::from(UNTIMED_OVERLAP_FRAMES) * scale
+            && byte_count as f64 >= UNTIMED_OVERLAP_BYTES as f64 * scale
+}
+
+/// Returns the highest group that has arrived, once groups no longer arrive faster than live ones do.
+async fn wait_for_backlog(input: &track::Consumer, mut sequence: u64) -> u64 {
+    let deadline = Instant::now() + FETCH_TIMEOUT;
+    loop {
+        sleep(REORDER_DURATION).await;
+        let previous_sequence = sequence;
+        sequence = sequence.max(input.latest().unwrap_or(0));
+        if sequence - previous_sequence <= MAX_LIVE_GROUPS || Instant::now() >= deadline {
+            return sequence;
+        }
+    }
 }
 
 /// Asks for later groups than have arrived, because a slow link or client may deliver the newest group last.
@@ -285,7 +320,9 @@ mod tests {
         broadcast.announce(Default::default()).unwrap();
         let input = origin.consume().request_broadcast("cam").await.unwrap().track("audio").unwrap();
         let (_subscription, start_time) = (input.subscribe(None).await.unwrap(), Instant::now());
-        let start = find_track_start(&input, 1000, version.parse().unwrap(), true, false, None).await;
+        let start =
+            find_track_start(&input, 1000, version.parse().unwrap(), Some(OVERLAP_DURATION), false, None)
+                .await;
         (start.sequence, start_time.elapsed())
     }
 

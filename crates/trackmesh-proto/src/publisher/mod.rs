@@ -196,6 +196,11 @@ impl PublisherCore {
         Ok(())
     }
 
+    /// Replaces `limits.cache_bytes`. A lower limit applies from the next write.
+    pub fn set_cache_bytes(&mut self, now: Timestamp, cache_bytes: usize) {
+        self.0.update(now, |_, node| node.context.limits.cache_bytes = cache_bytes);
+    }
+
     pub fn get_session_status(&self, now: Timestamp) -> Option<SessionStatus> {
         self.0.find_session_status(now, self.0.role.client.get_primary()?)
     }
