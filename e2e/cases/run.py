@@ -31,6 +31,7 @@ class Case:
     bug_id: str
     command: tuple[str, ...]
     is_in_ci: bool
+    is_open: bool
     is_failure_expected: bool
 
 
@@ -45,7 +46,8 @@ def read_cases(is_control: bool) -> list[Case]:
         Case(
             bug_id=label.removesuffix("!"),
             command=(*command, "control") if is_control else tuple(command),
-            is_in_ci=label in open_ids or label.endswith("!"),
+            is_in_ci=label.endswith("!"),
+            is_open=label in open_ids,
             is_failure_expected=label in open_ids and not is_control,
         )
         for label, *command in read_rows("cases.txt")
@@ -87,6 +89,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="bug ids, such as 201 or '1??'")
     parser.add_argument("--ci", action="store_true", help="run only the cases of .ci/run")
+    parser.add_argument("--open", action="store_true", help="run only the cases of open bugs")
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     options = parser.parse_args()
@@ -94,7 +97,9 @@ def main() -> int:
     cases = [
         case
         for case in read_cases(options.control)
-        if (case.is_in_ci or not options.ci) and any(fnmatch.fnmatch(case.bug_id, pattern) for pattern in options.patterns)
+        if (case.is_in_ci or not options.ci)
+        and (case.is_open or not options.open)
+        and any(fnmatch.fnmatch(case.bug_id, pattern) for pattern in options.patterns)
     ]
     if not cases:
         parser.error(f"no case matches {options.patterns}")

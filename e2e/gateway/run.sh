@@ -13,4 +13,4 @@ npm ci --silent
 if (($#)); then
     exec node --test-reporter=spec "$@"
 fi
-exec node --test --test-concurrency=1 --test-reporter=spec ./*.test.js
+exec npm test
