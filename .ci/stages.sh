@@ -9,7 +9,7 @@ run_stage() {
     local TIMEFORMAT='%0R s, CPU %0U + %0S s' result=pass status
     # Bash ignores `set -e` inside a condition, so the status is read afterwards.
     set +e
-    { time (set -e; "$1") </dev/null >"$log_directory/$1.log" 2>&1; } 2>"$log_directory/$1.time"
+    { time { (set -e; "$1") </dev/null >"$log_directory/$1.log" 2>&1; }; } 2>"$log_directory/$1.time"
     status=$?
     set -e
     ((status == 0)) || { result=FAIL && touch "$log_directory/$1.failed"; }
