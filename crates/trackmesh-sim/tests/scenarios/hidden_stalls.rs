@@ -144,6 +144,62 @@ fn backup_replaces_the_stall_of_a_main_source_that_then_leaves() {
     });
 }
 
+#[derive(Clone, Copy, Debug)]
+enum RelayOutage {
+    Pause,
+    Restart,
+    UplinkCut,
+}
+
+/// The relay releases the backup for the main source's stall while the subscriber is listing that stall.
+#[test]
+fn backup_replaces_a_stall_during_an_outage_of_the_only_relay() {
+    let outages = [RelayOutage::Pause, RelayOutage::Restart, RelayOutage::UplinkCut];
+    let backup_delays = (15..75).step_by(5).map(millis);
+    let cases = iproduct!(outages, [20, 50].map(millis), backup_delays, [100, 300, 900].map(millis));
+    run_cases(cases, |simulation, &(outage, main_delay, backup_delay, lead_time)| {
+        let world = &mut simulation.world;
+        let relay = world.add_relay("relay");
+        let main = MAIN.add_publisher(world, "main", relay);
+        let backup = Encoder::DEFAULT.add_publisher(world, "backup", relay);
+        world.update_link(main, relay, |link| link.delay = main_delay);
+        world.update_link(backup, relay, |link| link.delay = backup_delay);
+        let viewer = add_viewer(simulation, relay, "/league");
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        publish_camera(simulation, main);
+        let backup_track = publish_camera(simulation, backup);
+        simulation.run_for(seconds(4))?;
+
+        let world = &mut simulation.world;
+        match outage {
+            RelayOutage::Pause => world.pause_node(relay),
+            RelayOutage::Restart => world.crash_node(relay),
+            RelayOutage::UplinkCut => [main, backup].into_iter().for_each(|node| world.cut_link(node, relay)),
+        }
+        simulation.run_for(seconds(1))?;
+        simulation.set_frozen(main, true);
+        simulation.run_for(seconds(5) - lead_time)?;
+        simulation.set_frozen(main, false);
+        simulation.run_for(lead_time)?;
+        let world = &mut simulation.world;
+        match outage {
+            RelayOutage::Pause => world.resume_node(relay),
+            RelayOutage::Restart => world.restart_node(relay),
+            RelayOutage::UplinkCut => {
+                [main, backup].into_iter().for_each(|node| world.heal_link(node, relay))
+            }
+        }
+        simulation.run_for(seconds(2))?;
+        // A backup whose link is the last to time out is delivered at that time, and then ends as lost.
+        if list_transitions(simulation, viewer, backup_track).contains(&"lost".into()) {
+            ensure!(matches!(outage, RelayOutage::UplinkCut), "the backup has ended as lost");
+            return finish_tracks(simulation);
+        }
+        check_continuity(simulation, viewer)
+    });
+}
+
 #[test]
 fn backup_replaces_an_outage_within_one_of_its_groups() {
     run_cases(iproduct!(OUTAGES, BREAKS), |simulation, &(outage, kind)| {

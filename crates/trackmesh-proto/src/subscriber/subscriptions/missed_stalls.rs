@@ -445,6 +445,24 @@ impl Subscriber {
         matches!(&self.subscriptions[&id].progress, Progress::Delivering(delivery) if delivery.limit.is_some())
     }
 
+    /// Returns whether a switch from epoch `id` waits for its recovery, because the successor would start after the stalls.
+    /// A stalled source is awaited only while it is sending again, because a frozen one does not answer the listing.
+    pub(super) fn does_recovery_delay_switch(
+        &self,
+        context: &Context,
+        inbound_tracks: &InboundTracks,
+        id: TrackId,
+    ) -> bool {
+        match inbound_tracks.get_availability(id) {
+            Availability::Stalled => {
+                self.missed_stalls.contains_key(&id)
+                    && context.now
+                        < self.subscriptions[&id].stalled_arrival_at + context.timers.unusable_timeout
+            }
+            availability => availability >= Availability::Held && self.is_recovering_stalls(id),
+        }
+    }
+
     /// Returns the greatest backup of epoch `id` that can be fetched, and may have records from `period`.
     pub(super) fn find_backup(
         &self,

@@ -567,8 +567,7 @@ impl Subscriber {
             (inbound_tracks.get_availability(current) != Availability::Pending
                 || self.check_listing(context, inbound_tracks, next))
                 && self.check_publisher(context, inbound_tracks, next)
-                // The switch would pass the stalls that are being replaced.
-                && !(self.is_recovering_stalls(current) && inbound_tracks.get_availability(current) >= Availability::Held)
+                && !self.does_recovery_delay_switch(context, inbound_tracks, current)
         });
         if is_superseded {
             let reason = if is_lost { EndReason::Lost } else { EndReason::Superseded };
