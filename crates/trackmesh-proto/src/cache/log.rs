@@ -1,9 +1,13 @@
 //! A sparse log of one track's records.
 
 use std::collections::VecDeque;
+use std::ops::Deref;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use super::segment::{CachedRecord, Segment};
+use super::buffer::prefetch;
+use super::reader::LogReader;
+use super::segment::{CachedRecord, Segment, SegmentWriter, Stamp, TrackStatus};
 use crate::wire::{JoinPoint, Record};
 use crate::{Seq, Timestamp};
 
@@ -18,32 +22,79 @@ const GROUP_DURATION: Duration = Duration::from_secs(2);
 /// Disjoint segments in ascending order of `seq`. Holes are filled by repairs (D5).
 #[derive(Debug, Default)]
 pub(crate) struct Log {
-    segments: VecDeque<Segment>,
+    segments: VecDeque<OwnedSegment>,
+    /// The last of `segments`, so that the path of a live record does not load that list.
+    newest: Option<Arc<Segment>>,
+}
+
+/// What [`Log::retain`] does with a segment.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Retention {
+    Evict,
+    Keep,
+    /// Keeps this segment and all later ones.
+    KeepRest,
+}
+
+/// A segment in a log. It is sealed when it leaves, so that no reader waits for it.
+#[derive(Debug)]
+struct OwnedSegment {
+    /// A copy, so that a search loads no segment.
+    first_seq: Seq,
+    segment: Arc<Segment>,
+}
+
+impl Deref for OwnedSegment {
+    type Target = Segment;
+
+    #[inline]
+    fn deref(&self) -> &Segment {
+        &self.segment
+    }
+}
+
+impl Drop for OwnedSegment {
+    fn drop(&mut self) {
+        self.segment.seal(Weak::new());
+    }
 }
 
 impl Log {
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.segments.is_empty()
-    }
-
     /// Returns the number of segments that start at or before `seq`.
     #[inline]
     fn count_segments_through(&self, seq: Seq) -> usize {
-        match self.segments.back() {
-            Some(newest) if newest.seqs().start <= seq => self.segments.len(),
-            _ => self.segments.partition_point(|segment| segment.seqs().start <= seq),
+        match &self.newest {
+            Some(newest) if newest.get_first_seq() <= seq => self.segments.len(),
+            _ => self.segments.partition_point(|segment| segment.first_seq <= seq),
         }
+    }
+
+    /// Returns the last segment that starts at or before `seq`.
+    #[inline]
+    fn find_segment(&self, seq: Seq) -> Option<&Arc<Segment>> {
+        match &self.newest {
+            Some(newest) if newest.get_first_seq() <= seq => Some(newest),
+            _ => Some(&self.segments[self.count_segments_through(seq).checked_sub(1)?].segment),
+        }
+    }
+
+    /// Returns a reader at `seq`, if that record is cached or is the next of the live stream.
+    #[inline]
+    #[allow(dead_code, reason = "for the pull of live records")]
+    pub fn open_reader(&self, seq: Seq) -> Option<LogReader> {
+        let segment = self.find_segment(seq)?;
+        let mut reader = (seq <= segment.seqs().end).then(|| LogReader::new(segment.clone(), seq))?;
+        (reader.poll_record().err() != Some(super::reader::ReadStop::Detached)).then_some(reader)
     }
 
     #[inline]
     pub fn get(&self, seq: Seq) -> Option<CachedRecord<'_>> {
-        self.segments[self.count_segments_through(seq).checked_sub(1)?].get(seq)
+        self.find_segment(seq)?.get(seq)
     }
 
     /// Returns the lowest cached `seq` above `missing_seq`.
     pub fn find_next_cached(&self, missing_seq: Seq) -> Option<Seq> {
-        self.segments.get(self.count_segments_through(missing_seq)).map(|segment| segment.seqs().start)
+        self.segments.get(self.count_segments_through(missing_seq)).map(|segment| segment.first_seq)
     }
 
     /// Returns the lowest `seq` from `first_seq` that is not cached.
@@ -89,52 +140,85 @@ impl Log {
     }
 
     /// Stores `record`. Returns the bytes newly allocated, or `None` if `seq` is already cached.
+    ///
+    /// `is_head` is whether no later record was ever cached.
     #[inline]
     pub fn insert(
         &mut self,
-        now: Timestamp,
-        seq: Seq,
+        writer: &mut SegmentWriter,
+        (now, status): (Timestamp, TrackStatus),
+        (seq, is_head): (Seq, bool),
         record: &Record<'_>,
-        max_segment_bytes: usize,
     ) -> Option<usize> {
         let index = self.count_segments_through(seq);
         // A repaired record is at least as late as the records after it (D11).
-        let arrival = self.segments.get(index).map_or(now, Segment::first_arrival);
-        let previous = match index.checked_sub(1).map(|index| &mut self.segments[index]) {
+        let arrival = self.segments.get(index).map_or(now, |next| next.first_arrival());
+        let (stamp, previous) = (Stamp { now, arrival, status }, self.find_segment(seq));
+        match previous {
             Some(segment) if seq < segment.seqs().end => return None,
-            Some(segment) if segment.can_append(seq, record, arrival) => {
-                let old_bytes = segment.count_allocated_bytes();
-                segment.append(now, record, arrival);
-                return Some(segment.count_allocated_bytes() - old_bytes);
+            Some(segment)
+                if segment.can_append(seq, record, arrival) && !(is_head && segment.is_sealed()) =>
+            {
+                writer.append(segment, record, stamp);
+                return Some(0);
             }
-            previous => previous,
-        };
-        let mut segment = Segment::allocate(seq, record, arrival, previous.as_deref(), max_segment_bytes);
-        segment.append(now, record, arrival);
+            _ => {}
+        }
+        let segment = Arc::new(writer.allocate(seq, record, arrival, previous.map(Arc::as_ref)));
+        writer.append(&segment, record, stamp);
+        if !is_head {
+            segment.seal(Weak::new());
+        }
+        previous.inspect(|previous| previous.seal(Arc::downgrade(&segment)));
         let allocated_bytes = segment.count_allocated_bytes();
-        self.segments.insert(index, segment);
+        self.segments.insert(index, OwnedSegment { first_seq: seq, segment });
+        self.update_newest();
         Some(allocated_bytes)
     }
 
-    /// Visits the segments in order, evicts those that `should_keep` rejects, and returns the bytes freed.
-    pub fn retain(&mut self, mut should_keep: impl FnMut(&Segment) -> bool) -> usize {
-        let mut freed_bytes = 0;
-        self.segments.retain(|segment| {
-            let is_kept = should_keep(segment);
-            if !is_kept {
-                freed_bytes += segment.count_allocated_bytes();
+    #[inline]
+    fn update_newest(&mut self) {
+        let newest = self.segments.back().map(|owned| &owned.segment);
+        if newest.map(Arc::as_ptr) != self.newest.as_ref().map(Arc::as_ptr) {
+            self.newest = newest.cloned();
+        }
+    }
+
+    /// Visits the segments in order until `decide` returns [`Retention::KeepRest`]. Returns the bytes freed.
+    pub fn retain(&mut self, mut decide: impl FnMut(&Segment) -> Retention) -> usize {
+        let (mut freed_bytes, mut kept_count, mut visited_count) = (0, 0, 0);
+        while let Some(segment) = self.segments.get(visited_count) {
+            match decide(segment) {
+                Retention::Evict => freed_bytes += segment.count_allocated_bytes(),
+                Retention::Keep => {
+                    self.segments.swap(kept_count, visited_count);
+                    kept_count += 1;
+                }
+                Retention::KeepRest => break,
             }
-            is_kept
-        });
-        if self.segments.capacity() > 4 * self.segments.len() {
-            self.segments.shrink_to(2 * self.segments.len());
+            visited_count += 1;
+        }
+        if freed_bytes > 0 {
+            self.segments.drain(kept_count..visited_count);
+            if self.segments.capacity() > 4 * self.segments.len() {
+                self.segments.shrink_to(2 * self.segments.len());
+            }
+            self.update_newest();
         }
         freed_bytes
     }
 
-    /// Frees the unused capacity of the segments, and returns its size.
-    pub fn trim_capacity(&mut self, includes_newest: bool) -> usize {
-        self.segments.iter_mut().rev().skip(usize::from(!includes_newest)).map(Segment::trim_capacity).sum()
+    /// Replaces the segments that have much unused capacity by exact copies, and returns the bytes freed.
+    pub fn trim_capacity(&mut self, writer: &mut SegmentWriter, includes_newest: bool) -> usize {
+        let mut freed_bytes = 0;
+        for owned in self.segments.iter_mut().rev().skip(usize::from(!includes_newest)) {
+            if let Some(copy) = writer.compact(owned) {
+                freed_bytes += owned.count_allocated_bytes() - copy.count_allocated_bytes();
+                *owned = OwnedSegment { first_seq: owned.first_seq, segment: Arc::new(copy) };
+            }
+        }
+        self.update_newest();
+        freed_bytes
     }
 
     /// Returns the bytes of the newest segments, and the time in which they have arrived.
@@ -144,7 +228,7 @@ impl Log {
         let segments = self
             .segments
             .range(old_count.saturating_sub(1).max(self.segments.len().saturating_sub(MAX_RATE_SEGMENTS))..);
-        let start = segments.clone().next().map_or(now, Segment::first_arrival);
+        let start = segments.clone().next().map_or(now, |segment| segment.first_arrival());
         let count_bytes =
             |time| segments.clone().map(|segment| segment.count_bytes_since(time) as u64).sum::<u64>();
         let (mut byte_count, duration) = (count_bytes(start + BURST_DURATION), now.duration_since(start));
@@ -181,30 +265,41 @@ impl Log {
     }
 
     pub fn count_allocated_bytes(&self) -> usize {
-        self.segments.iter().map(Segment::count_allocated_bytes).sum()
+        self.iter_segments().map(Segment::count_allocated_bytes).sum()
     }
 
     /// Returns the first `seq` of the first segment that was written to at or after `since`.
     pub fn find_first_written(&self, since: Timestamp) -> Option<Seq> {
-        self.segments.iter().find(|segment| segment.written_at >= since).map(|segment| segment.seqs().start)
+        self.segments
+            .iter()
+            .find(|segment| segment.get_last_write() >= since)
+            .map(|segment| segment.seqs().start)
     }
 
+    /// Prefetches what [`Self::prefetch_tail`] reads.
     #[inline]
-    pub fn prefetch_tail(&self) {
-        self.segments.back().inspect(|segment| segment.prefetch_tail());
+    pub fn prefetch_newest(&self) {
+        self.newest.as_deref().inspect(|segment| prefetch(*segment));
+    }
+
+    /// Prefetches the cache lines that an append of `byte_count` bytes writes to.
+    #[inline]
+    pub fn prefetch_tail(&self, byte_count: usize) {
+        self.newest.as_deref().inspect(|segment| segment.prefetch_tail(byte_count));
     }
 
     pub fn iter_segments(&self) -> impl Iterator<Item = &Segment> {
-        self.segments.iter()
+        self.segments.iter().map(Deref::deref)
     }
 
     /// Returns when the oldest cached record arrived.
     pub fn get_first_arrival(&self) -> Option<Timestamp> {
-        self.segments.front().map(Segment::first_arrival)
+        self.iter_segments().next().map(Segment::first_arrival)
     }
 
     /// Returns when the newest cached record was stored.
+    #[inline]
     pub fn get_last_write(&self) -> Option<Timestamp> {
-        self.segments.back().map(|segment| segment.written_at)
+        self.newest.as_deref().map(Segment::get_last_write)
     }
 }

@@ -1,9 +1,19 @@
 //! The records of one track, stored as they are sent (D1).
 
+mod buffer;
 mod group_index;
 mod log;
+#[allow(dead_code, reason = "for the pull of live records")]
+mod reader;
 mod segment;
+#[cfg(test)]
+mod tests;
 
+use std::sync::atomic::AtomicU32;
+
+pub(crate) use buffer::prefetch;
 pub(crate) use group_index::GroupIndex;
-pub(crate) use log::Log;
-pub(crate) use segment::{CachedRecord, MAX_SEGMENT_BYTES, RecordRun, Segment};
+pub(crate) use log::{Log, Retention};
+#[allow(unused_imports, reason = "for the pull of live records")]
+pub(crate) use reader::{LogReader, ReadStop};
+pub(crate) use segment::{CachedRecord, MAX_SEGMENT_BYTES, RecordRun, Segment, SegmentWriter, TrackStatus};

@@ -1,54 +1,74 @@
-//! A buffer of consecutive encoded records.
+//! Consecutive encoded records, which one thread appends to while others read them.
 
-use crate::Alias;
-use crate::wire::Chunk;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use crate::wire::{JoinPoint, Reader, Record, RecordKind};
-use crate::{Seq, Timestamp};
+use super::buffer::{Buffer, Contents, ENTRY_BYTES, Entry, MAX_CAPACITY, WriteToken};
+use crate::wire::{Chunk, JoinPoint, Reader, Record, RecordKind};
+use crate::{Alias, Rate, Seq, Timestamp};
 
-/// An offset in a segment fits in 16 bits.
-pub(crate) const MAX_SEGMENT_BYTES: usize = 64 * 1024;
+pub(crate) const MAX_SEGMENT_BYTES: usize = MAX_CAPACITY;
 /// A segment is sized for this much of its track, so a track allocates about once a second.
 const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// Bounds how far a record outlives retention, because a segment expires as a whole.
 const MAX_DURATION: Duration = Duration::from_secs(2);
 /// A receiver decodes a chunk once it is whole, so this bounds the wait of its first record.
 const CHUNK_QUOTA_BYTES: usize = 8192;
-const CACHE_LINE_BYTES: usize = 64;
-/// One small record. The processor prefetches a longer copy by itself.
-const PREFETCH_LINE_COUNT: usize = 4;
-
-/// The unit of allocation and eviction. It is never empty.
-#[derive(Debug)]
-pub(crate) struct Segment {
-    first_seq: Seq,
-    first_arrival: Timestamp,
-    pub written_at: Timestamp,
-    bytes: Vec<u8>,
-    entries: Vec<Entry>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Entry {
-    offset: u16,
-    /// Milliseconds after `Segment::first_arrival`.
-    arrival_ms: u16,
-    /// The size of the payload, and [`COMPLETES_FRAME`].
-    payload_field: u16,
-    /// The records of the segment up to this one that start a group or end the track. Each takes 2 bytes or more.
-    boundary_count: u16,
-}
+/// The processor prefetches a longer copy by itself.
+const MAX_PREFETCH_BYTES: usize = 512;
+/// The reference counts, and the segment's element in its log.
+const OVERHEAD_BYTES: usize = 4 * size_of::<usize>();
 
 const COMPLETES_FRAME: u16 = 1 << 15;
 const _: () = assert!(crate::limits::MAX_FRAGMENT_BYTES < COMPLETES_FRAME as usize);
+
+/// The unit of allocation and eviction. Once it is in a log, it is never empty.
+#[derive(Debug)]
+pub(crate) struct Segment {
+    buffer: Buffer,
+    first_seq: Seq,
+    first_arrival: Timestamp,
+    written_at_micros: AtomicU64,
+    /// An encoded [`TrackStatus`].
+    status: AtomicU32,
+    /// Set once the live stream continues elsewhere. It is weak, so that a stale reader retains no later segment.
+    next: OnceLock<Weak<Segment>>,
+}
+
+/// The state of a track that is sent with its records, as of the last append to a segment.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub(crate) struct TrackStatus {
+    pub queue_delay: u8,
+    /// `None` unless the rate is passed on (R9).
+    pub reported_rate: Option<Rate>,
+}
+
+/// The one writer of a store's segments.
+#[derive(Debug)]
+pub(crate) struct SegmentWriter {
+    token: WriteToken,
+    max_segment_bytes: usize,
+}
+
+/// The circumstances in which records are stored.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Stamp {
+    pub now: Timestamp,
+    /// It precedes `now` for a repair.
+    pub arrival: Timestamp,
+    pub status: TrackStatus,
+}
 
 /// A position in a segment.
 #[derive(Clone, Copy)]
 pub(crate) struct CachedRecord<'a> {
     segment: &'a Segment,
-    index: usize,
+    /// It ends with the entry of this record.
+    entries: &'a [Entry],
+    bytes: &'a [u8],
+    is_boundary: bool,
 }
 
 /// Consecutive encoded records.
@@ -67,65 +87,160 @@ impl<'a> RecordRun<'a> {
     }
 }
 
-impl Segment {
+impl TrackStatus {
+    #[inline]
+    fn encode(self) -> u32 {
+        self.reported_rate.map_or(0, |rate| u32::from(rate.0) + 1) << 8 | u32::from(self.queue_delay)
+    }
+
+    #[inline]
+    fn decode(bits: u32) -> Self {
+        let reported_rate = (bits >> 8).checked_sub(1).map(|steps| Rate(steps as u16));
+        Self { queue_delay: bits as u8, reported_rate }
+    }
+}
+
+impl SegmentWriter {
+    pub fn new(max_segment_bytes: usize) -> Self {
+        Self { token: WriteToken::default(), max_segment_bytes }
+    }
+
     /// Allocates a segment with capacity for `record`, sized from the rate at which `previous` filled.
     pub(super) fn allocate(
+        &mut self,
         seq: Seq,
         record: &Record<'_>,
         arrival: Timestamp,
-        previous: Option<&Self>,
-        max_bytes: usize,
-    ) -> Self {
-        let record_bytes = Record::MAX_HEADER_BYTES + record.payload.len();
-        let (byte_count, record_count, scale) = previous.map_or((record_bytes, 1, 4.0), |previous| {
+        previous: Option<&Segment>,
+    ) -> Segment {
+        let record_bytes = count_stored_bytes(record);
+        let (byte_count, scale) = previous.map_or((record_bytes, 4.0), |previous| {
             let duration = arrival.duration_since(previous.first_arrival).max(TARGET_DURATION / 4);
-            (previous.bytes.len(), previous.entries.len(), TARGET_DURATION.div_duration_f32(duration))
+            (previous.count_used_bytes(), TARGET_DURATION.div_duration_f32(duration))
         });
         // The end record is never evicted, so it has a minimal segment of its own.
         let scale = if matches!(record.kind, RecordKind::End { .. }) { 0.0 } else { scale };
-        let expected_bytes = ((byte_count as f32 * scale) as usize).min(max_bytes);
-        Self {
-            first_seq: seq,
-            first_arrival: arrival,
-            written_at: arrival,
-            bytes: Vec::with_capacity(expected_bytes.max(record_bytes)),
-            entries: Vec::with_capacity(record_count * expected_bytes / byte_count + 1),
+        let expected_bytes = ((byte_count as f32 * scale) as usize).min(self.max_segment_bytes);
+        Segment::new(Buffer::allocate(&self.token, expected_bytes.max(record_bytes)), seq, arrival)
+    }
+
+    /// Returns a copy of `segment` without its unused capacity, if that exceeds a third of the used.
+    pub(super) fn compact(&mut self, segment: &Segment) -> Option<Segment> {
+        let used_bytes = segment.count_used_bytes();
+        if segment.buffer.capacity() - used_bytes <= (used_bytes / 3).max(ENTRY_BYTES) {
+            return None;
         }
+        let buffer = Buffer::allocate(&self.token, used_bytes);
+        let (contents, mut appender) = (segment.buffer.load_contents(), buffer.start_append(&mut self.token));
+        appender.push_bytes(contents.bytes);
+        contents.entries.iter().rev().for_each(|entry| appender.push_entry(*entry));
+        appender.publish();
+        let copy = Segment::new(buffer, segment.first_seq, segment.first_arrival);
+        copy.store_stamp(segment.get_last_write(), TrackStatus::decode(segment.status.load(Relaxed)));
+        segment.next.get().inspect(|next| copy.seal(Weak::clone(next)));
+        Some(copy)
+    }
+
+    #[inline]
+    pub(super) fn append(&mut self, segment: &Segment, record: &Record<'_>, stamp: Stamp) {
+        let newest = segment.buffer.load_contents().entries.first();
+        let mut appender = segment.buffer.start_append(&mut self.token);
+        appender.push_entry(Entry {
+            offset: appender.get_offset() as u16,
+            arrival_ms: (stamp.arrival.as_micros().saturating_sub(segment.first_arrival.as_micros()) / 1000)
+                as u16,
+            payload_field: record.payload.len() as u16
+                | (COMPLETES_FRAME * u16::from(record.completes_frame())),
+            boundary_count: newest.map_or(0, |entry| entry.boundary_count)
+                + u16::from(record.kind != RecordKind::Continuation),
+        });
+        let (header, header_length) = record.encode_header();
+        appender.push_bytes(&header[..header_length]);
+        appender.push_bytes(record.payload);
+        segment.store_stamp(stamp.now, stamp.status);
+        appender.publish();
+    }
+}
+
+/// Returns an upper bound of the capacity that `record` takes.
+#[inline]
+fn count_stored_bytes(record: &Record<'_>) -> usize {
+    ENTRY_BYTES + Record::MAX_HEADER_BYTES + record.payload.len()
+}
+
+impl Segment {
+    fn new(buffer: Buffer, first_seq: Seq, first_arrival: Timestamp) -> Self {
+        let (written_at_micros, status, next) = Default::default();
+        Self { buffer, first_seq, first_arrival, written_at_micros, status, next }
+    }
+
+    #[inline]
+    fn store_stamp(&self, now: Timestamp, status: TrackStatus) {
+        self.written_at_micros.store(now.as_micros(), Relaxed);
+        self.status.store(status.encode(), Relaxed);
+    }
+
+    #[inline]
+    pub(super) fn get_first_seq(&self) -> Seq {
+        self.first_seq
+    }
+
+    #[inline]
+    pub(super) fn count_records(&self) -> usize {
+        self.buffer.load_counts().1
     }
 
     #[inline]
     pub fn seqs(&self) -> Range<Seq> {
-        self.first_seq..self.first_seq + self.entries.len() as u64
+        self.first_seq..self.first_seq + self.count_records() as u64
     }
 
-    pub(super) fn first_arrival(&self) -> Timestamp {
+    pub fn first_arrival(&self) -> Timestamp {
         self.first_arrival
+    }
+
+    #[inline]
+    pub fn get_last_write(&self) -> Timestamp {
+        Timestamp::from_micros(self.written_at_micros.load(Relaxed))
+    }
+
+    /// Tells readers that the live stream continues in `next`, or if that is dangling, that they must ask the log.
+    /// Only the first call has an effect.
+    #[inline]
+    pub(super) fn seal(&self, next: Weak<Self>) {
+        if !self.is_sealed() {
+            _ = self.next.set(next);
+        }
+    }
+
+    #[inline]
+    pub(super) fn is_sealed(&self) -> bool {
+        self.next.get().is_some()
+    }
+
+    pub(super) fn get_next(&self) -> Option<Arc<Self>> {
+        self.next.get()?.upgrade()
     }
 
     /// Iterates over the `seq` and the arrival time of each record.
     pub fn iter_arrivals(&self) -> impl Iterator<Item = (Seq, Timestamp)> {
-        (0..self.entries.len())
-            .map(|index| (self.first_seq + index as u64, CachedRecord { segment: self, index }.get_arrival()))
+        (0..self.count_records())
+            .map(|index| (self.first_seq + index as u64, self.get_by_index(index).get_arrival()))
     }
 
     /// Returns whether any record starts a group or ends the track.
     pub fn has_boundary(&self) -> bool {
-        self.count_boundaries_before(self.entries.len()) > 0
-    }
-
-    #[inline]
-    fn count_boundaries_before(&self, index: usize) -> u16 {
-        index.checked_sub(1).map_or(0, |index| self.entries[index].boundary_count)
+        self.buffer.load_contents().entries[0].boundary_count > 0
     }
 
     /// Iterates over the group starts and the end record from `first_seq`, without visiting the other records.
     pub(super) fn iter_boundaries(&self, first_seq: Seq) -> impl Iterator<Item = (JoinPoint, Timestamp)> {
-        let first_index = (first_seq.clamp(self.first_seq, self.seqs().end) - self.first_seq) as usize;
-        let counts =
-            self.count_boundaries_before(first_index)..self.count_boundaries_before(self.entries.len());
-        counts.map(|count| {
-            let index = self.entries.partition_point(|entry| entry.boundary_count <= count);
-            let record = CachedRecord { segment: self, index };
+        let entries = self.buffer.load_contents().entries;
+        let skipped_count = (first_seq.0.saturating_sub(self.first_seq.0) as usize).min(entries.len());
+        let first_count = entries.get(entries.len() - skipped_count).map_or(0, |entry| entry.boundary_count);
+        (first_count..entries[0].boundary_count).map(move |count| {
+            let index = entries.len() - entries.partition_point(|entry| entry.boundary_count > count);
+            let record = self.get_by_index(index);
             let (RecordKind::GroupStart { group } | RecordKind::End { group_count: group }) =
                 record.decode().kind
             else {
@@ -137,106 +252,121 @@ impl Segment {
 
     #[inline]
     pub fn count_allocated_bytes(&self) -> usize {
-        size_of::<Self>() + self.bytes.capacity() + self.entries.capacity() * size_of::<Entry>()
+        OVERHEAD_BYTES + size_of::<Self>() + self.buffer.capacity()
     }
 
-    /// Frees the unused capacity if that exceeds a third of the used, and returns its size.
-    pub(super) fn trim_capacity(&mut self) -> usize {
-        let old_bytes = self.count_allocated_bytes();
-        if self.bytes.capacity() - self.bytes.len() > self.bytes.len() / 3 {
-            self.bytes.shrink_to_fit();
-            self.entries.shrink_to_fit();
-        }
-        old_bytes - self.count_allocated_bytes()
+    #[inline]
+    pub(super) fn count_used_bytes(&self) -> usize {
+        let (byte_count, record_count) = self.buffer.load_counts();
+        byte_count + record_count * ENTRY_BYTES
     }
 
     /// Counts the bytes of the records that have arrived since `time`.
     pub(super) fn count_bytes_since(&self, time: Timestamp) -> usize {
-        if self.first_arrival() >= time {
-            return self.bytes.len();
+        let Contents { bytes, entries } = self.buffer.load_contents();
+        if self.first_arrival >= time {
+            return bytes.len();
         }
         let age = time.duration_since(self.first_arrival);
-        let index =
-            self.entries.partition_point(|entry| Duration::from_millis(entry.arrival_ms.into()) < age);
-        self.entries.get(index).map_or(0, |entry| self.bytes.len() - usize::from(entry.offset))
+        let count = entries.partition_point(|entry| Duration::from_millis(entry.arrival_ms.into()) >= age);
+        entries[..count].last().map_or(0, |entry| bytes.len() - usize::from(entry.offset))
     }
 
-    /// Loads the cache lines that the next append writes to.
+    /// Prefetches the cache lines that an append of `byte_count` bytes writes to.
     #[inline]
-    pub(super) fn prefetch_tail(&self) {
-        std::hint::black_box((self.bytes.last().copied(), self.entries.last().copied()));
+    pub(super) fn prefetch_tail(&self, byte_count: usize) {
+        let (offset, index) = self.buffer.load_counts();
+        self.buffer.prefetch(offset, byte_count.min(MAX_PREFETCH_BYTES), index);
+    }
+
+    /// Prefetches the records from `index`, whose bytes start at `offset`. Returns whether there are any.
+    #[inline]
+    pub(super) fn prefetch_records(&self, index: usize, offset: usize) -> bool {
+        // The writer is about to modify the lines after the published bytes.
+        let byte_count = (self.buffer.load_counts().0 - offset).min(MAX_PREFETCH_BYTES);
+        if byte_count > 0 {
+            self.buffer.prefetch(offset, byte_count, index);
+        }
+        byte_count > 0
     }
 
     #[inline]
     pub(super) fn can_append(&self, seq: Seq, record: &Record<'_>, arrival: Timestamp) -> bool {
         self.seqs().end == seq
             && !matches!(record.kind, RecordKind::End { .. })
-            && self.bytes.len() + Record::MAX_HEADER_BYTES + record.payload.len() <= self.bytes.capacity()
+            && self.count_used_bytes() + count_stored_bytes(record) <= self.buffer.capacity()
             && arrival < self.first_arrival + MAX_DURATION
     }
 
+    /// Returns the offset of the record with `index`, which is at most the number of records.
     #[inline]
-    pub(super) fn append(&mut self, now: Timestamp, record: &Record<'_>, arrival: Timestamp) {
-        self.entries.push(Entry {
-            offset: self.bytes.len() as u16,
-            arrival_ms: (arrival.as_micros().saturating_sub(self.first_arrival.as_micros()) / 1000) as u16,
-            payload_field: record.payload.len() as u16
-                | (COMPLETES_FRAME * u16::from(record.completes_frame())),
-            boundary_count: self.count_boundaries_before(self.entries.len())
-                + u16::from(record.kind != RecordKind::Continuation),
-        });
-        record.encode(&mut self.bytes);
-        self.written_at = now;
+    pub(super) fn get_offset(&self, index: usize) -> u16 {
+        let Contents { bytes, entries } = self.buffer.load_contents();
+        entries[..entries.len() - index].last().map_or(bytes.len() as u16, |entry| entry.offset)
+    }
+
+    #[inline]
+    pub(super) fn get_by_index(&self, index: usize) -> CachedRecord<'_> {
+        let Contents { bytes, entries } = self.buffer.load_contents();
+        let (entries, older_entries) = entries.split_at(entries.len() - index);
+        let older_count = older_entries.first().map_or(0, |entry| entry.boundary_count);
+        let is_boundary = entries[entries.len() - 1].boundary_count > older_count;
+        CachedRecord { segment: self, entries, bytes, is_boundary }
     }
 
     #[inline]
     pub(super) fn get(&self, seq: Seq) -> Option<CachedRecord<'_>> {
-        self.seqs()
-            .contains(&seq)
-            .then(|| CachedRecord { segment: self, index: (seq - self.first_seq) as usize })
+        self.seqs().contains(&seq).then(|| self.get_by_index((seq - self.first_seq) as usize))
     }
 }
 
 impl<'a> CachedRecord<'a> {
     #[inline]
+    fn get_entry(self) -> Entry {
+        self.entries[self.entries.len() - 1]
+    }
+
+    #[inline]
     pub fn decode(self) -> Record<'a> {
-        let bytes = &self.segment.bytes[self.segment.entries[self.index].offset.into()..];
+        let bytes = &self.bytes[self.get_entry().offset.into()..];
         Record::decode(&mut Reader::new(bytes)).expect("the segment encoded this record")
     }
 
-    /// Loads the first cache lines from the start of this record.
+    /// Prefetches the first cache lines from the start of this record.
     #[inline]
     pub fn prefetch_bytes(self) {
-        let bytes = &self.segment.bytes[self.segment.entries[self.index].offset.into()..];
-        for byte in bytes.iter().step_by(CACHE_LINE_BYTES).take(PREFETCH_LINE_COUNT) {
-            std::hint::black_box(*byte);
-        }
+        self.segment.prefetch_records(0, self.get_entry().offset.into());
     }
 
     /// Returns whether the record starts a group or ends the track.
     #[inline]
     pub fn is_boundary(self) -> bool {
-        self.segment.entries[self.index].boundary_count > self.segment.count_boundaries_before(self.index)
+        self.is_boundary
     }
 
     #[inline]
     pub fn get_arrival(self) -> Timestamp {
-        let offset_micros = u64::from(self.segment.entries[self.index].arrival_ms) * 1000;
+        let offset_micros = u64::from(self.get_entry().arrival_ms) * 1000;
         Timestamp::from_micros(self.segment.first_arrival.as_micros() + offset_micros)
+    }
+
+    #[inline]
+    #[allow(dead_code, reason = "for the pull of live records")]
+    pub fn get_status(self) -> TrackStatus {
+        TrackStatus::decode(self.segment.status.load(Relaxed))
     }
 
     /// Returns this record and those after it in the same group, segment and chunk. The run ends after
     /// `max_records`, or with the record that brings it to `byte_quota`.
     #[inline]
     pub fn get_run(self, max_records: u64, byte_quota: usize) -> RecordRun<'a> {
-        let Segment { bytes, entries, .. } = self.segment;
         let (max_records, byte_quota) =
             (max_records.min(Chunk::MAX_RECORD_COUNT.into()), byte_quota.min(CHUNK_QUOTA_BYTES));
-        let start = usize::from(entries[self.index].offset);
-        let mut run = RecordRun { bytes: &bytes[start..], record_count: 0, frame_count: 0, payload_bytes: 0 };
-        for entry in &entries[self.index..] {
+        let (first, start) = (self.get_entry(), usize::from(self.get_entry().offset));
+        let mut run = RecordRun { bytes: &self.bytes[start..], ..RecordRun::default() };
+        for entry in self.entries.iter().rev() {
             let length = usize::from(entry.offset) - start;
-            let is_next_group = entry.boundary_count > entries[self.index].boundary_count;
+            let is_next_group = entry.boundary_count > first.boundary_count;
             if length > 0 && (is_next_group || length >= byte_quota || run.record_count == max_records) {
                 run.bytes = &run.bytes[..length];
                 break;

@@ -4,11 +4,11 @@ use crate::GapReason;
 use crate::Rate;
 use crate::requester::InboundTrack;
 use crate::wire::Chunk;
-use std::hint::black_box;
 use std::ops::Range;
 use std::time::Duration;
 
 use super::{Requester, RequesterEvent};
+use crate::cache::prefetch;
 use crate::context::Context;
 use crate::limits::MAX_SEQ;
 use crate::statistics::Counter;
@@ -256,22 +256,16 @@ impl Requester {
             *id = self.aliases.get(alias).copied();
         }
         for &(id, entry) in ids[..chunk_count].iter().flatten() {
-            let track = &store[id];
-            black_box((
-                track.alias,
-                track.known_end,
-                track.is_ended,
-                track.log.is_empty(),
-                self.tracks[entry].next_seq,
-            ));
+            prefetch(&store[id]);
+            prefetch(&self.tracks[entry]);
             prefetch_readers(id, PrefetchStage::Entries);
         }
         for &(id, _) in ids[..chunk_count].iter().flatten() {
-            black_box(store[id].log.get_last_write());
+            store[id].log.prefetch_newest();
             prefetch_readers(id, PrefetchStage::Targets);
         }
         for &(id, _) in ids[..chunk_count].iter().flatten() {
-            store[id].log.prefetch_tail();
+            store[id].log.prefetch_tail(256);
         }
         chunk_count
     }

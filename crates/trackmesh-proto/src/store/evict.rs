@@ -16,6 +16,7 @@ use super::candidates::{Candidates, Tier};
 use super::protection::{Protection, SegmentFilter};
 use super::{Track, TrackId, TrackStore};
 use crate::budget::{Work, WorkBudget};
+use crate::cache::{Retention, Segment};
 use crate::context::Context;
 use crate::limits::MIN_CACHE_BYTES;
 use crate::statistics::Counter;
@@ -208,7 +209,7 @@ impl TrackStore {
         let includes_newest = step.protection != Protection::UnreadRecords;
         let mut trimmed_count = 0;
         for id in ids {
-            let freed_bytes = self.tracks[id.index()].log.trim_capacity(includes_newest);
+            let freed_bytes = self.tracks[id.index()].log.trim_capacity(&mut self.writer, includes_newest);
             self.cache_bytes -= freed_bytes;
             trimmed_count += usize::from(freed_bytes > 0);
         }
@@ -239,7 +240,7 @@ impl TrackStore {
             let mut segments = track.log.iter_segments();
             segments
                 .find(|segment| filter.as_mut().is_none_or(|filter| !filter.check_protected(segment)))
-                .map(|segment| segment.written_at)
+                .map(|segment| segment.get_last_write())
         };
         let mut sample: SmallVec<[_; SAMPLE_LENGTH]> =
             ids.iter().filter_map(|id| Some((find_oldest_write(*id)?, *id))).collect();
@@ -313,15 +314,16 @@ impl TrackStore {
         }
         let mut filter = SegmentFilter::new(context, readers, id, track, protection);
         let freed_bytes = track.log.retain(|segment| {
-            let is_kept = filter.check_protected(segment)
-                || quota_bytes == 0
-                || context.now < segment.written_at + age_limit;
-            if !is_kept {
-                quota_bytes = quota_bytes.saturating_sub(segment.count_allocated_bytes());
-                let newest_write = &mut self.evictor.newest_evicted_write;
-                *newest_write = Some(segment.written_at).max(*newest_write);
+            if quota_bytes == 0 || context.now < segment.first_arrival() + age_limit {
+                return Retention::KeepRest;
             }
-            is_kept
+            if filter.check_protected(segment) || context.now < segment.get_last_write() + age_limit {
+                return Retention::Keep;
+            }
+            quota_bytes = quota_bytes.saturating_sub(segment.count_allocated_bytes());
+            let newest_write = &mut self.evictor.newest_evicted_write;
+            *newest_write = Some(segment.get_last_write()).max(*newest_write);
+            Retention::Evict
         });
         self.evictor.has_unread_hole |= filter.has_unread_hole;
         self.cache_bytes -= freed_bytes;
@@ -343,7 +345,9 @@ impl TrackStore {
 
     /// Evicts the segments that end at or before `seq`.
     pub fn evict_before(&mut self, id: TrackId, seq: Seq) {
-        self.cache_bytes -= self.tracks[id.index()].log.retain(|segment| segment.seqs().end > seq);
+        let decide =
+            |segment: &Segment| if segment.seqs().end > seq { Retention::KeepRest } else { Retention::Evict };
+        self.cache_bytes -= self.tracks[id.index()].log.retain(decide);
         self.update_tier(id);
     }
 }

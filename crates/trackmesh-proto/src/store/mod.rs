@@ -13,12 +13,11 @@ mod shortfall;
 mod side_tables;
 mod track;
 
-use crate::cache::GroupIndex;
+use crate::cache::{GroupIndex, SegmentWriter, prefetch};
 use crate::collections::ShardedMap;
 use crate::wire::RouteState;
 use crate::wire::TrackMetadata;
 use std::collections::BTreeMap;
-use std::hint::black_box;
 use std::ops::Index;
 use std::sync::Arc;
 
@@ -67,7 +66,7 @@ pub(crate) struct TrackStore {
     epochs: EpochIndex,
     recent_metadata: foldhash::HashSet<Arc<TrackMetadata>>,
     next_alias: Alias,
-    max_segment_bytes: usize,
+    writer: SegmentWriter,
     cache_bytes: usize,
     carried_track_count: usize,
     /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
@@ -96,7 +95,7 @@ impl TrackStore {
             epochs: EpochIndex::default(),
             next_alias,
             // Unused capacity counts against the budget, so a small cache needs small segments.
-            max_segment_bytes: max_segment_bytes.min(context.limits.cache_bytes / 64),
+            writer: SegmentWriter::new(max_segment_bytes.min(context.limits.cache_bytes / 64)),
             cache_bytes,
             carried_track_count: 0,
             withdrawn_gaps,
@@ -343,7 +342,7 @@ impl TrackStore {
     #[inline]
     pub fn insert_record(&mut self, now: Timestamp, id: TrackId, seq: Seq, record: &Record<'_>) -> bool {
         let old_segment_count = self[id].log.count_segments();
-        let allocated_bytes = self.tracks[id.index()].insert_record(now, seq, record, self.max_segment_bytes);
+        let allocated_bytes = self.tracks[id.index()].insert_record(now, seq, record, &mut self.writer);
         self.cache_bytes += allocated_bytes.unwrap_or(0);
         if self[id].log.count_segments() > old_segment_count {
             self.limit_holes(id);
@@ -397,9 +396,9 @@ impl TrackStore {
     /// Loads the tracks `ids` and their paths into the CPU cache. The misses overlap, because no branch
     /// depends on them.
     pub fn prefetch_tracks(&self, ids: &[TrackId]) {
-        for track in ids.iter().filter_map(|id| self.get(*id)) {
-            black_box((track.origins.len(), track.head_seq, track.is_ended, track.path.is_root()));
-        }
+        let tracks = ids.iter().filter_map(|id| self.get(*id));
+        tracks.clone().for_each(prefetch);
+        tracks.for_each(|track| _ = std::hint::black_box(track.path.is_root()));
     }
 }
 

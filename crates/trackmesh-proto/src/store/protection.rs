@@ -109,7 +109,7 @@ impl SegmentFilter {
         };
         self.has_unread_hole |= self.is_after_cursor && self.contiguous_end.is_none();
         is_needed
-            || self.kept_since.is_some_and(|time| segment.written_at > time)
+            || self.kept_since.is_some_and(|time| segment.get_last_write() > time)
             || (self.keeps_open_group && seqs.end > self.join_seq)
             || (self.is_ended && seqs.contains(&self.join_seq))
     }

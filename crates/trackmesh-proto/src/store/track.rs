@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::PathId;
 use super::candidates::Tier;
 use crate::budget::Work;
-use crate::cache::Log;
+use crate::cache::{Log, SegmentWriter, TrackStatus};
 use crate::collections::CompactList;
 use crate::context::Context;
 use crate::wire::{Chunk, JoinPoint, Record, RecordKind};
@@ -96,6 +96,14 @@ impl Track {
     #[inline]
     pub fn is_rate_reported(&self) -> bool {
         self.rate_source != RateSource::Arrivals
+    }
+
+    #[inline]
+    pub fn get_status(&self) -> TrackStatus {
+        TrackStatus {
+            queue_delay: self.queue_delay,
+            reported_rate: self.is_rate_reported().then_some(self.rate),
+        }
     }
 
     pub(super) fn new(
@@ -255,9 +263,10 @@ impl Track {
         now: Timestamp,
         seq: Seq,
         record: &Record<'_>,
-        max_segment_bytes: usize,
+        writer: &mut SegmentWriter,
     ) -> Option<usize> {
-        let allocated_bytes = self.log.insert(now, seq, record, max_segment_bytes)?;
+        let allocated_bytes =
+            self.log.insert(writer, (now, self.get_status()), (seq, seq >= self.head_seq), record)?;
         let age = Chunk::decode_delay(self.publisher_delay);
         match record.kind {
             RecordKind::Continuation => {}

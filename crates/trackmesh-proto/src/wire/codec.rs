@@ -196,6 +196,17 @@ pub trait Writer {
     }
 }
 
+/// Passes each byte of `value`, which must be below 2^63, to `push_byte`.
+#[inline]
+pub(super) fn encode_varint(mut value: u64, mut push_byte: impl FnMut(u8)) {
+    debug_assert!(value < 1 << 63, "varint {value} exceeds 63 bits");
+    while value >= 0x80 {
+        push_byte(value as u8 | 0x80);
+        value >>= 7;
+    }
+    push_byte(value as u8);
+}
+
 impl Writer for Vec<u8> {
     fn write_framed(&mut self, encode_body: impl FnOnce(&mut Self) -> u8) {
         let start = self.len();
@@ -221,13 +232,8 @@ impl Writer for Vec<u8> {
     }
 
     #[inline]
-    fn write_varint(&mut self, mut value: u64) {
-        debug_assert!(value < 1 << 63, "varint {value} exceeds 63 bits");
-        while value >= 0x80 {
-            self.push(value as u8 | 0x80);
-            value >>= 7;
-        }
-        self.push(value as u8);
+    fn write_varint(&mut self, value: u64) {
+        encode_varint(value, |byte| self.push(byte));
     }
 
     fn write_text(&mut self, text: &str) {

@@ -1,6 +1,7 @@
 //! Records, whose encoding is the same in every cache and on every session.
 
-use super::{Reader, WireError, Writer};
+use super::codec::encode_varint;
+use super::{Reader, WireError};
 use crate::limits::{MAX_FRAGMENT_BYTES, MAX_SEQ};
 
 /// A record starts with its length, shifted left by this many bits, plus its flags.
@@ -62,6 +63,14 @@ impl<'a> Record<'a> {
 
     #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {
+        let (header, length) = self.encode_header();
+        output.extend_from_slice(&header[..length]);
+        output.extend_from_slice(self.payload);
+    }
+
+    /// Returns the bytes that precede the payload, and their number.
+    #[inline]
+    pub(crate) fn encode_header(&self) -> ([u8; Record::MAX_HEADER_BYTES], usize) {
         assert!(self.payload.len() <= MAX_FRAGMENT_BYTES, "`payload` exceeds {MAX_FRAGMENT_BYTES} bytes");
         let (kind_flag, group) = match self.kind {
             RecordKind::Continuation => (0, None),
@@ -69,10 +78,13 @@ impl<'a> Record<'a> {
             RecordKind::End { group_count } => (END_FLAG, Some(group_count)),
         };
         let flags = kind_flag | if self.has_more_fragments { MORE_FRAGMENTS_FLAG } else { 0 };
-        output.write_varint((self.payload.len() as u64) << FLAG_BITS | u64::from(flags));
-        if let Some(group) = group {
-            output.write_varint(group);
-        }
-        output.extend_from_slice(self.payload);
+        let (mut header, mut length) = ([0; Record::MAX_HEADER_BYTES], 0);
+        let mut push_byte = |byte| {
+            header[length] = byte;
+            length += 1;
+        };
+        encode_varint((self.payload.len() as u64) << FLAG_BITS | u64::from(flags), &mut push_byte);
+        group.inspect(|group| encode_varint(*group, &mut push_byte));
+        (header, length)
     }
 }

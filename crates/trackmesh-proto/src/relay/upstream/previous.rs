@@ -128,7 +128,7 @@ impl PreviousUpstream {
                 inbound_state.store[id]
                     .log
                     .iter_segments()
-                    .map(|segment| segment.written_at)
+                    .map(|segment| segment.get_last_write())
                     .max()
                     .unwrap_or_default()
             };
