@@ -36,6 +36,8 @@ pub(crate) enum Counter {
     CacheBytesEvicted,
     /// Tracks that were examined to find those bytes.
     EvictionVisits,
+    /// Examinations of whether a listing may end with `SYNCED`.
+    ListingVisits,
     #[strum(serialize = "tracks_orphaned")]
     TracksRetained,
     TracksInherited,

@@ -17,6 +17,8 @@ pub(super) struct InboundCut {
     cut: Cut,
     /// Whether it covers routes that are not yet parked. The responder is about to activate them again.
     awaits_parking: bool,
+    /// Whether other work has run since its first step.
+    is_sliced: bool,
 }
 
 impl Requester {
@@ -45,19 +47,15 @@ impl Requester {
         store: &TrackStore,
         edit: Edit,
     ) -> Result<(), CloseReason> {
-        self.cut = Some(InboundCut { cut: Cut::new(edit), awaits_parking: false }.into());
+        self.cut = Some(InboundCut { cut: Cut::new(edit), awaits_parking: false, is_sliced: false }.into());
         self.advance_cut(context, store)
     }
 
-    /// Returns the origin of a partly applied edit. [`Self::advance_cut`] must then precede further input.
-    pub fn get_cut_scope(&self) -> Option<Scope> {
-        self.cut.as_ref().map(|inbound| inbound.cut.get_scope())
-    }
-
-    /// Applies the current edit, until it is finished or the work budget is spent.
+    /// Applies the current edit, until it is finished or the work budget is spent. It must precede further input.
     pub fn advance_cut(&mut self, context: &mut Context, store: &TrackStore) -> Result<(), CloseReason> {
-        while let Some(InboundCut { cut, awaits_parking }) = self.cut.as_deref_mut() {
+        while let Some(InboundCut { cut, awaits_parking, is_sliced }) = self.cut.as_deref_mut() {
             if !context.budget.has_capacity() {
+                *is_sliced = true;
                 context.schedule_work(Timer::Input(self.slot));
                 break;
             }
@@ -70,7 +68,10 @@ impl Requester {
                 }
                 Some(CutStep::Added(prefix)) => {
                     *awaits_parking |= !self.uncovered_paths.is_empty()
-                        && self.uncovered_paths.overlaps(&prefix.to_scope_range(scope))
+                        && self.uncovered_paths.overlaps(&prefix.to_scope_range(scope));
+                    if *is_sliced && self.state.get_synced().get(scope).contains(&prefix) {
+                        self.events.push_back(RequesterEvent::SyncRestored { scope, prefix });
+                    }
                 }
                 Some(CutStep::Finished) => {
                     if !*awaits_parking || self.park_uncovered_routes(context, store) {

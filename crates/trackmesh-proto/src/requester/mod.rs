@@ -85,6 +85,8 @@ pub(crate) enum RequesterEvent {
     EditApplied { scope: Scope },
     /// The listing of `prefix` is complete. `listed_paths` include those that were not yet synced.
     Synced { scope: Scope, prefix: Prefix, listed_paths: Vec<Range<Path>> },
+    /// An edit that took several slices has kept `prefix` synced. Between two of them, it may have appeared unsynced.
+    SyncRestored { scope: Scope, prefix: Prefix },
     /// A route became active, changed its state, or has an ended track.
     RouteActivated { track: TrackId, entry: EntryId, scope: Scope },
     /// A cut has parked an active route.

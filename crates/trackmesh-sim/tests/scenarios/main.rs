@@ -11,6 +11,7 @@ mod client_recovery;
 mod client_splits;
 mod clock_faults;
 mod closing_sessions;
+mod cold_joins;
 mod common;
 mod confirmations;
 mod continuous_tracks;

@@ -11,6 +11,7 @@ use crate::relay::new_claims::NewClaims;
 use crate::responder::TrackProvider;
 use crate::routing::Router;
 use crate::slot::Slot;
+use crate::statistics::Counter;
 use crate::store::TrackId;
 use crate::timer::Timer;
 use crate::{Path, Prefix, PrefixSet, Scope};
@@ -168,6 +169,7 @@ impl Forwarder {
         if key.slot != Slot::LOCAL && !self.fan_out[key.slot].has_listing(key.scope, &key.prefix) {
             return;
         }
+        context.statistics.increment(Counter::ListingVisits);
         let client_demand =
             self.client_demands.get(&key.scope.get_class()).filter(|_| key.scope.get_origin().is_none());
         let scopes = &[key.scope];

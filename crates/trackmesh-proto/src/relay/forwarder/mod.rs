@@ -229,9 +229,7 @@ impl Forwarder {
     #[inline]
     pub fn advance_cuts(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
         self.advance_outbound_cut(context, slot)?;
-        self.inbound_state.fan_in[slot]
-            .get_cut_scope()
-            .map_or(Ok(()), |scope| self.advance_inbound_cut(context, slot, scope))
+        self.advance_inbound_cut(context, slot)
     }
 
     pub fn handle_message(

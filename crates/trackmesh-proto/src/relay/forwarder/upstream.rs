@@ -19,7 +19,7 @@ use crate::responder::{MissingRecords, NewRecords};
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::{Pause, RecordKind, TrackMessage};
-use crate::{Alias, CloseReason, OriginId, Path, Prefix, Rate, Scope, Seq};
+use crate::{Alias, CloseReason, OriginId, Path, Rate, Scope, Seq};
 
 impl Forwarder {
     #[inline]
@@ -198,14 +198,9 @@ impl Forwarder {
         &mut self,
         context: &mut Context,
         slot: Slot,
-        scope: Scope,
     ) -> Result<(), CloseReason> {
         self.inbound_state.fan_in[slot].advance_cut(context, &self.inbound_state.store)?;
         self.handle_requester_events(context, slot);
-        if self.inbound_state.fan_in[slot].get_cut_scope().is_none() {
-            // Between two slices, a listing may have found coverage unsynced that the edit keeps.
-            self.release_listings(context, scope, &Prefix::root());
-        }
         Ok(())
     }
 
@@ -233,6 +228,9 @@ impl Forwarder {
                         .into_iter()
                         .for_each(|paths| self.start_scan(context, Scan::RefreshUnlisted, scope, paths));
                     self.release_listings(context, scope, &prefix);
+                }
+                RequesterEvent::SyncRestored { scope, prefix } => {
+                    self.release_listings(context, scope, &prefix)
                 }
                 RequesterEvent::RouteActivated { track, entry, scope } => {
                     store.add_origin(track, scope.get_origin().unwrap_or(*local_origin));

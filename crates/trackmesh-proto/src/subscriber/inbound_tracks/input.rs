@@ -153,7 +153,7 @@ impl InboundTracks {
                     self.recount_routes(track);
                     self.events.extend(was_active.then_some(FeedEvent::TrackChanged(track)));
                 }
-                RequesterEvent::RouteParked { .. } => {}
+                RequesterEvent::RouteParked { .. } | RequesterEvent::SyncRestored { .. } => {}
                 RequesterEvent::RepairProgressed(track) => {
                     self.events.push_back(FeedEvent::TrackReadable(track))
                 }
