@@ -16,6 +16,8 @@ use crate::*;
 
 /// Holds a client's largest interest set: 65,536 prefixes of 1 KiB.
 const MAX_LINE_BYTES: u64 = 80 << 20;
+/// Longer sets rarely repeat.
+const MAX_INTERNED_SET_LENGTH: usize = 2;
 /// The protocol's frame size limit.
 const FRAME_BYTES_RANGE: RangeInclusive<u32> = PAYLOAD_HEADER_BYTES as u32..=16 << 20;
 /// From one frame in about a day to one in 10 µs.
@@ -74,7 +76,11 @@ struct Reader {
     deferred_declarations: Vec<(usize, Record)>,
     /// Link indices by (lower relay index, higher relay index).
     links_by_ends: FxHashMap<(usize, usize), Vec<usize>>,
+    /// Whether one of them is a client. Later clients then wait too, so that they keep their order.
+    has_deferred_client: bool,
     interned_paths: FxHashSet<Arc<str>>,
+    /// The interest sets of up to [`MAX_INTERNED_SET_LENGTH`] prefixes, which many viewers share.
+    interned_sets: FxHashSet<Prefixes>,
     now: Micros,
     has_events: bool,
     has_ended: bool,
@@ -102,13 +108,23 @@ impl Reader {
                 return Err(RecordError::LateDeclaration);
             }
             Relay => self.add_relay(record)?,
-            Link | Publisher | Subscriber => self.deferred_declarations.push((self.line_number, record)),
+            Publisher | Subscriber if !self.has_deferred_client && self.has_declared_relays(&record) => {
+                self.add_client(record)?
+            }
+            Link | Publisher | Subscriber => {
+                self.has_deferred_client |= record.record_type != Link;
+                self.deferred_declarations.push((self.line_number, record))
+            }
             _ => {
                 self.finish_declarations()?;
                 self.add_event(record)?;
             }
         }
         Ok(true)
+    }
+
+    fn has_declared_relays(&self, client: &Record) -> bool {
+        client.relays.iter().flatten().all(|id| self.relay_ids.0.contains_key(id))
     }
 
     fn finish_declarations(&mut self) -> Result<(), RecordError> {
@@ -201,6 +217,7 @@ impl Reader {
             RecordType::Interest => {
                 let subscriber = self.subscriber_ids.get_index("subscriber", &require!(record.subscriber))?;
                 let prefixes = build_prefixes(self.intern_paths("prefixes", require!(record.prefixes))?);
+                let prefixes = self.intern_set(prefixes);
                 self.builder.add_action(self.now, Action::Interest { subscriber, prefixes });
             }
             RecordType::End => self.has_ended = true,
@@ -338,6 +355,16 @@ impl Reader {
             return Err(RecordError::from_value("relays", ids, "at least one relay id"));
         }
         ids.iter().map(|id| self.relay_ids.get_index("relays", id)).collect()
+    }
+
+    fn intern_set(&mut self, prefixes: Prefixes) -> Prefixes {
+        if prefixes.len() > MAX_INTERNED_SET_LENGTH {
+            return prefixes;
+        }
+        self.interned_sets.get(&prefixes).cloned().unwrap_or_else(|| {
+            self.interned_sets.insert(prefixes.clone());
+            prefixes
+        })
     }
 
     fn intern_paths(

@@ -21,7 +21,10 @@ fn list_killed_relays(trace: &Trace) -> Vec<usize> {
 
 #[test]
 fn writes_valid_trace_at_any_size() {
-    let mut variants: Vec<Options> = Scenario::value_variants().iter().copied().map(Options::new).collect();
+    // A cup final has other size options, and its own tests.
+    let scenarios =
+        Scenario::value_variants().iter().copied().filter(|scenario| *scenario != Scenario::CupFinal);
+    let mut variants: Vec<Options> = scenarios.map(Options::new).collect();
     variants.push(Options { rolling_restart: true, link_delay: true, ..Options::new(Scenario::MatchNight) });
     variants.push(Options {
         scale_failures: true,

@@ -1,4 +1,4 @@
-//! The tiered mesh of every scenario: peered cores, and clusters of hubs with multi-homed edges.
+//! The tiered meshes of the scenarios: peered cores, and clusters of hubs with multi-homed edges.
 
 use super::options::{Options, Sizes};
 use crate::{Link, LinkKind, MILLISECOND, Relay, Trace};
@@ -13,6 +13,13 @@ pub(super) const REGIONS: [(&str, usize, f64, f64); 8] = [
     ("us-west", 9, 37.3, -121.9),
     ("ap-south", 8, 1.4, 103.8),
     ("oceania", 6, -33.9, 151.2),
+];
+/// Each region of a cup final: its name, its share of the viewers, and its round trip to each earlier one in ms.
+pub(super) const CUP_REGIONS: [(&str, f64, &[u32]); 4] = [
+    ("eu-west", 0.4, &[]),
+    ("us-east", 0.25, &[88]),
+    ("sa-east", 0.2, &[134, 110]),
+    ("ap-north", 0.15, &[135, 151, 250]),
 ];
 const MAX_HUB_NEIGHBOURS: usize = 400;
 /// The fewest hubs or cores that survive one failure.
@@ -66,19 +73,40 @@ pub(super) fn build_mesh(trace: &mut Trace, sizes: Sizes, options: &Options) -> 
             let rtt_ms = estimate_rtt_ms(index, other_index);
             // An earlier region has at least as many cores, so every core of both gets a link.
             for (&core, &other_core) in region.cores.iter().cycle().zip(&other_region.cores) {
-                let link = add_link(trace, core, other_core, LinkKind::Peer);
-                link.cost = rtt_ms;
-                link.rtt = if options.link_delay { u64::from(rtt_ms) * MILLISECOND } else { 0 };
+                add_long_link(trace, [core, other_core], rtt_ms, options.link_delay);
             }
         }
         regions.push(region);
     }
-    // The edges of a region without hubs are already peers.
-    for region in regions.iter().filter(|region| options.peer_rings && !region.hubs.is_empty()) {
-        add_ring(trace, &region.edges);
-    }
-    configure_links(trace, options);
+    configure_links(trace, &regions, options);
     regions
+}
+
+/// Adds a mesh without cores, in which each hub is linked to the hub with its index in every other region.
+pub(super) fn build_cup_mesh(trace: &mut Trace, sizes: Sizes, options: &Options) -> Vec<Region> {
+    let mut regions: Vec<Region> = Vec::new();
+    for (name, share, round_trips_ms) in CUP_REGIONS {
+        let edge_count =
+            ((options.get_edge_count() as f64 * share).round_ties_even() as usize).max(MIN_TIER_SIZE);
+        let mut region = Region::default();
+        let hubs = add_relays(trace, name, &mut region.hubs, "hub", sizes.hub_count, &[]);
+        add_relays(trace, name, &mut region.edges, "edge", edge_count, &hubs);
+        for (other_region, &rtt_ms) in regions.iter().zip(round_trips_ms) {
+            for (&hub, &other_hub) in hubs.iter().zip(&other_region.hubs) {
+                add_long_link(trace, [hub, other_hub], rtt_ms, !options.no_link_delay);
+            }
+        }
+        regions.push(region);
+    }
+    configure_links(trace, &regions, options);
+    regions
+}
+
+/// Adds a link between regions, whose cost is its round trip.
+fn add_long_link(trace: &mut Trace, [from, to]: [usize; 2], rtt_ms: u32, has_delay: bool) {
+    let link = add_link(trace, from, to, LinkKind::Peer);
+    link.cost = rtt_ms;
+    link.rtt = if has_delay { u64::from(rtt_ms) * MILLISECOND } else { 0 };
 }
 
 fn add_ring(trace: &mut Trace, relays: &[usize]) {
@@ -88,8 +116,12 @@ fn add_ring(trace: &mut Trace, relays: &[usize]) {
     }
 }
 
-/// Applies the options for capacity and cost.
-fn configure_links(trace: &mut Trace, options: &Options) {
+/// Applies the options for rings, capacity and cost.
+fn configure_links(trace: &mut Trace, regions: &[Region], options: &Options) {
+    // The edges of a region without hubs are already peers.
+    for region in regions.iter().filter(|region| options.peer_rings && !region.hubs.is_empty()) {
+        add_ring(trace, &region.edges);
+    }
     trace.links.iter_mut().for_each(|link| link.mbit_s = options.link_mbit_s);
     for links in trace.links.chunk_by_mut(|link, next| (link.from, link.kind) == (next.from, next.kind)) {
         if let [first_link, backup_links @ ..] = links
@@ -104,27 +136,7 @@ fn configure_links(trace: &mut Trace, options: &Options) {
 
 fn build_region(trace: &mut Trace, name: &str, size: usize, hub_count: usize, core_count: usize) -> Region {
     let mut region = Region::default();
-    // Adds `count` relays to `tier` that dial `upstreams`, and each other if they are peers.
-    let mut add_relays = |tier: &mut Vec<usize>, role: &str, count: usize, upstreams: &[usize]| {
-        let (first_index, is_edge) = (tier.len(), role == "edge");
-        for _ in 0..count {
-            let (relay, id) = (trace.relays.len(), format!("{name}-{role}-{}", tier.len() + 1));
-            trace.relays.push(Relay {
-                id,
-                region: name.into(),
-                transit_cost: if is_edge { EDGE_TRANSIT_COST } else { 0 },
-            });
-            for &upstream in upstreams {
-                add_link(trace, relay, upstream, LinkKind::Upstream);
-            }
-            for &peer in tier[first_index..].iter().filter(|_| !is_edge || upstreams.is_empty()) {
-                add_link(trace, relay, peer, LinkKind::Peer);
-            }
-            tier.push(relay);
-        }
-        tier[first_index..].to_vec()
-    };
-    let cores = add_relays(&mut region.cores, "core", core_count, &[]);
+    let cores = add_relays(trace, name, &mut region.cores, "core", core_count, &[]);
     let full_cluster_size = MAX_HUB_NEIGHBOURS + 1 - core_count;
     let mut remaining_count = size - core_count;
     while remaining_count > 0 {
@@ -136,11 +148,40 @@ fn build_region(trace: &mut Trace, name: &str, size: usize, hub_count: usize, co
                 full_cluster_size
             };
         let has_hubs = cluster_size >= hub_count + MIN_TIER_SIZE;
-        let hubs = add_relays(&mut region.hubs, "hub", if has_hubs { hub_count } else { 0 }, &cores);
-        add_relays(&mut region.edges, "edge", cluster_size - hubs.len(), &hubs);
+        let hubs =
+            add_relays(trace, name, &mut region.hubs, "hub", if has_hubs { hub_count } else { 0 }, &cores);
+        add_relays(trace, name, &mut region.edges, "edge", cluster_size - hubs.len(), &hubs);
         remaining_count -= cluster_size;
     }
     region
+}
+
+/// Adds `count` relays to `tier` of region `name` that dial `upstreams`, and each other if they are peers. Returns them.
+fn add_relays(
+    trace: &mut Trace,
+    name: &str,
+    tier: &mut Vec<usize>,
+    role: &str,
+    count: usize,
+    upstreams: &[usize],
+) -> Vec<usize> {
+    let (first_index, is_edge) = (tier.len(), role == "edge");
+    for _ in 0..count {
+        let (relay, id) = (trace.relays.len(), format!("{name}-{role}-{}", tier.len() + 1));
+        trace.relays.push(Relay {
+            id,
+            region: name.into(),
+            transit_cost: if is_edge { EDGE_TRANSIT_COST } else { 0 },
+        });
+        for &upstream in upstreams {
+            add_link(trace, relay, upstream, LinkKind::Upstream);
+        }
+        for &peer in tier[first_index..].iter().filter(|_| !is_edge || upstreams.is_empty()) {
+            add_link(trace, relay, peer, LinkKind::Peer);
+        }
+        tier.push(relay);
+    }
+    tier[first_index..].to_vec()
 }
 
 fn add_link(trace: &mut Trace, from: usize, to: usize, kind: LinkKind) -> &mut Link {

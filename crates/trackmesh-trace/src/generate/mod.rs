@@ -1,6 +1,7 @@
 //! Seeded, deterministic trace generators.
 
 mod backup;
+mod cup_final;
 mod matches;
 mod mesh;
 mod options;
@@ -12,29 +13,40 @@ mod viewers;
 use std::sync::Arc;
 
 use self::backup::plan_backup_encoder;
+use self::cup_final::plan_cup_final;
 use self::matches::publish_matches;
 use self::options::Sizes;
-pub use self::options::{BackupLocation, Options, Scenario};
+pub use self::options::{BackupLocation, Failure, Options, Scenario};
 use self::plan::Plan;
 use self::stress::{TrackSet, add_edit_storm, add_snapshot_flood, align_to_storm_edit};
 use self::viewers::{SURGE_DURATION_MS, Surge, add_recorders, add_viewers, watch_matches};
+use crate::error::check_range;
 use crate::{Action, Fault, InvalidEdit, RecordError, Trace};
 
 /// The routes on one link at full scale.
 const LINK_ROUTE_COUNT: usize = 10_000;
 /// The shortest wave of a rolling restart, unless the trace has no room for two.
 const RESTART_WAVE_MS: u64 = 10_000;
+/// The times of `--restart-waves`. The first wave of a 36 s trace is at 14 s.
+const FIRST_CRASH_WAVE_PER_MILLE: u64 = 389;
+const CRASH_WAVE_INTERVAL_MS: u64 = 1_200;
+const CRASH_WAVE_DOWNTIME_MS: u64 = 500;
+const CRASHED_EDGE_SHARE: f64 = 0.3;
 
 /// Generates the trace that `options` describe. The error names an option that is out of range.
 pub fn generate_trace(options: &Options) -> Result<Trace, RecordError> {
     let mut plan = Plan::new(options, Sizes::new(options)?);
     match options.scenario {
         Scenario::MatchNight => plan_match_night(&mut plan, options)?,
+        Scenario::CupFinal => plan_cup_final(&mut plan, options),
         Scenario::EditStorm => plan_edit_storm(&mut plan),
         Scenario::SnapshotFlood => plan_snapshot_flood(&mut plan),
         Scenario::RestartCascade => plan_restart_cascade(&mut plan, options)?,
         Scenario::Diamond => plan_diamond(&mut plan, options),
         Scenario::BackupEncoder => plan_backup_encoder(&mut plan, options),
+    }
+    if let Some(wave_count) = options.restart_waves {
+        add_restart_waves(&mut plan, wave_count)?;
     }
     add_invalid_edits(&mut plan);
     Ok(plan.finish())
@@ -145,6 +157,30 @@ fn add_rolling_restart(plan: &mut Plan) {
             plan.add_action(drain_ms + wave_ms / 2, Action::Fault(Fault::Restart { relay }));
         }
     }
+}
+
+/// Replaces the relays' faults: every hub and core, and a share of the edges, crashes in one wave and restarts.
+/// Relays of different parity, which replace each other, never crash together.
+fn add_restart_waves(plan: &mut Plan, wave_count: u64) -> Result<(), RecordError> {
+    let start_ms = plan.sizes.duration_ms * FIRST_CRASH_WAVE_PER_MILLE / 100_000 * 100;
+    check_range(
+        "--restart-waves",
+        wave_count,
+        2..=(plan.sizes.duration_ms - start_ms) / CRASH_WAVE_INTERVAL_MS,
+    )?;
+    plan.remove_relay_faults();
+    for region in plan.regions.clone() {
+        for (tier, share) in region.list_tiers().into_iter().zip([CRASHED_EDGE_SHARE, 1.0, 1.0]) {
+            for (&relay, parity) in tier.iter().zip([1, 0].into_iter().cycle()) {
+                if plan.rng.f64() < share {
+                    let wave = parity + 2 * plan.rng.u64(..(wave_count - parity).div_ceil(2));
+                    let at_ms = start_ms + wave * CRASH_WAVE_INTERVAL_MS;
+                    plan.kill_relay(at_ms, Some(relay), Some(CRASH_WAVE_DOWNTIME_MS));
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Probes P5 with one unknown and one nested prefix.

@@ -19,6 +19,8 @@ const DEFAULT_VIDEO_MBIT_S: f64 = 1_000.0;
 pub enum Scenario {
     /// Viewers flip cameras, goals make a whole region switch, and a hub dies in a surge.
     MatchNight,
+    /// Thousands of viewers on each edge, of whom a third switch within a second of each goal.
+    CupFinal,
     /// Crossing edits and bursts of route changes on one link, and a relay that dies mid-edit.
     EditStorm,
     /// A prefix with many routes is rekeyed, then flapped, 50 times a second.
@@ -39,6 +41,16 @@ pub enum BackupLocation {
     None,
 }
 
+/// What fails during the second goal of a cup final, for 5 s. A site is half of a region's hubs and edges.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, ValueEnum)]
+pub enum Failure {
+    None,
+    HubCrash,
+    HubFreeze,
+    SiteCrash,
+    SiteFreeze,
+}
+
 /// Equal options give equal traces.
 #[derive(Args, Clone, Debug)]
 pub struct Options {
@@ -55,16 +67,16 @@ pub struct Options {
     /// Number of relays that publish matches [default: a tenth of the relays]
     #[arg(long, value_name = "N")]
     pub origins: Option<usize>,
-    /// Number of viewers [default: 2.5 for each relay, at most 1000]
-    #[arg(long, value_name = "N")]
+    /// Number of viewers [default: 2.5 for each relay, at most 1000; 10000 for cup-final]
+    #[arg(long, visible_alias = "viewers", value_name = "N")]
     pub subscribers: Option<usize>,
     /// Largest number of regions, 1 to 8 [default: one for ten relays; 1 for restart-cascade]
     #[arg(long, value_name = "N")]
     pub regions: Option<usize>,
-    /// Hubs that each edge of the largest region is linked to, and that region's cores. Other regions have fewer in proportion
+    /// Hubs that each edge of the largest region is linked to, and that region's cores. Other regions have fewer in proportion, except in cup-final
     #[arg(long, value_name = "N", default_value_t = MIN_TIER_SIZE)]
     pub hubs: usize,
-    /// Length of the trace [default: 30s]
+    /// Length of the trace [default: 30s; 34s for cup-final]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub duration: Option<Duration>,
     /// Factor for every frame rate. Tracks below 25 fps have no black-screen time
@@ -112,6 +124,21 @@ pub struct Options {
     /// match-night: add an edit storm, a snapshot flood and the restart of the killed hub
     #[arg(long)]
     pub scale_failures: bool,
+    /// match-night, cup-final: instead of the other faults, every hub and core and 30% of the edges crash and restart, in this many waves 1.2 s apart
+    #[arg(long, value_name = "N")]
+    pub restart_waves: Option<u64>,
+    /// cup-final: edges in all four regions, of which each has at least two [default: 10]
+    #[arg(long, value_name = "N")]
+    pub edges: Option<usize>,
+    /// cup-final: matches beside the final, of 7 tracks each [default: 500]
+    #[arg(long, value_name = "N")]
+    pub matches: Option<usize>,
+    /// cup-final: what fails during the second goal [default: hub-crash]
+    #[arg(long)]
+    pub failure: Option<Failure>,
+    /// cup-final: give the links between regions no round trips
+    #[arg(long, conflicts_with = "link_delay")]
+    pub no_link_delay: bool,
     /// diamond: cut the preferred path silently instead of killing its relay
     #[arg(long)]
     pub silent: bool,
@@ -151,6 +178,11 @@ impl Options {
             slow_hub: None,
             rolling_restart: false,
             scale_failures: false,
+            restart_waves: None,
+            edges: None,
+            matches: None,
+            failure: None,
+            no_link_delay: false,
             silent: false,
             backup: None,
             no_faults: false,
@@ -162,13 +194,40 @@ impl Options {
         self.video.then(|| self.video_mbit_s.unwrap_or(DEFAULT_VIDEO_MBIT_S))
     }
 
+    pub(super) fn get_edge_count(&self) -> usize {
+        self.edges.unwrap_or(10)
+    }
+
+    pub(super) fn get_match_count(&self) -> usize {
+        self.matches.unwrap_or(500)
+    }
+
     /// Rejects a flag that has no effect in the scenario, or that conflicts with another.
     fn check_flags(&self) -> Result<(), RecordError> {
         let match_night = (self.scenario == Scenario::MatchNight, "scenario match-night");
         let backup_encoder = (self.scenario == Scenario::BackupEncoder, "scenario backup-encoder");
         let no_rolling_restart = (!self.rolling_restart, "no --rolling-restart");
         let no_hub_crashes = (self.hub_crashes.is_none(), "no --hub-crashes");
+        let cup_final = (self.scenario == Scenario::CupFinal, "scenario cup-final");
+        let no_cup_final = (!cup_final.0, "a scenario other than cup-final");
+        let restart_waves = [
+            (match_night.0 || cup_final.0, "scenario match-night or cup-final"),
+            no_rolling_restart,
+            no_hub_crashes,
+            (self.slow_hub.is_none(), "no --slow-hub"),
+            (self.failure.is_none(), "no --failure"),
+        ];
         let flags: [(_, _, &[_]); _] = [
+            ("--restart-waves", self.restart_waves.is_some(), &restart_waves),
+            ("--edges", self.edges.is_some(), &[cup_final]),
+            ("--matches", self.matches.is_some(), &[cup_final]),
+            ("--failure", self.failure.is_some(), &[cup_final]),
+            ("--no-link-delay", self.no_link_delay, &[cup_final]),
+            ("--relays", self.relays.is_some(), &[no_cup_final]),
+            ("--tracks", self.tracks.is_some(), &[no_cup_final]),
+            ("--origins", self.origins.is_some(), &[no_cup_final]),
+            ("--regions", self.regions.is_some(), &[no_cup_final]),
+            ("--publish-rate", self.publish_rate != DEFAULT_PUBLISH_RATE, &[no_cup_final]),
             ("--backup", self.backup.is_some(), &[backup_encoder]),
             ("--no-faults", self.no_faults, &[backup_encoder]),
             ("--silent", self.silent, &[(self.scenario == Scenario::Diamond, "scenario diamond")]),
@@ -196,6 +255,8 @@ impl Options {
         check_optional_range("--first-hub-mbit-s", self.first_hub_mbit_s, MBIT_S_RANGE)?;
         check_optional_range("--video-mbit-s", self.video_mbit_s, MBIT_S_RANGE)?;
         check_optional_range("--max-lag", self.max_lag, Duration::from_millis(1)..=Duration::from_hours(24))?;
+        check_optional_range("--edges", self.edges, 1..=10_000)?;
+        check_optional_range("--matches", self.matches, 1..=1_000_000)?;
         check_optional_range("--recorders", self.recorders, 0..=10_000)?;
         check_optional_range("--hub-crashes", self.hub_crashes, 0..=100)?;
         check_optional_range("--slow-hub", self.slow_hub.map(u32::from), RUN_PERCENT_RANGE)
@@ -228,7 +289,7 @@ impl Sizes {
         options.check_ranges()?;
         let (default_relays, default_tracks) = match options.scenario {
             Scenario::MatchNight if options.video => (40, 500),
-            Scenario::MatchNight => (40, 6_000),
+            Scenario::MatchNight | Scenario::CupFinal => (40, 6_000),
             Scenario::EditStorm | Scenario::SnapshotFlood => (4, 10_020),
             Scenario::RestartCascade => (401, 6_000),
             Scenario::Diamond => (4, 100),
@@ -238,12 +299,19 @@ impl Sizes {
         let relays_per_region = if options.scenario == Scenario::RestartCascade { usize::MAX } else { 10 };
         let region_count =
             options.regions.unwrap_or((relay_count / relays_per_region).clamp(1, REGIONS.len()));
-        let duration = options.duration.unwrap_or(Duration::from_secs(30));
+        let is_cup_final = options.scenario == Scenario::CupFinal;
+        let default_duration_ms = if is_cup_final { super::cup_final::DURATION_MS } else { 30_000 };
+        let duration = options.duration.unwrap_or(Duration::from_millis(default_duration_ms));
         let duration =
             check_range("--duration", duration, Duration::from_secs(1)..=Duration::from_hours(24))?;
-        // A viewer makes one edit a second, and the trace is built in memory.
-        let max_viewer_count = 30_000_000 / duration.as_secs() as usize;
-        let viewer_count = options.subscribers.unwrap_or((relay_count * 5 / 2).min(1_000));
+        // A viewer makes one edit a second, or about four in a cup final, and the trace is built in memory.
+        let (default_viewer_count, edit_count) = if is_cup_final {
+            (10_000, 4)
+        } else {
+            ((relay_count * 5 / 2).min(1_000), duration.as_secs() as usize)
+        };
+        let max_viewer_count = 30_000_000 / edit_count;
+        let viewer_count = options.subscribers.unwrap_or(default_viewer_count);
         Ok(Self {
             relay_count,
             track_count: check_range("--tracks", options.tracks.unwrap_or(default_tracks), 1..=10_000_000)?,

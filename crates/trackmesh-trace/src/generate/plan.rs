@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::Options;
-use super::mesh::{LOCAL_LINK_COST, Region, build_mesh};
+use super::mesh::{LOCAL_LINK_COST, Region, build_cup_mesh, build_mesh};
 use super::options::Sizes;
+use super::{Options, Scenario};
 use crate::builder::TraceBuilder;
 use crate::path::build_prefixes;
 use crate::{
@@ -44,6 +44,7 @@ pub(super) struct Plan {
 impl Plan {
     pub fn new(options: &Options, sizes: Sizes) -> Self {
         let mut builder = TraceBuilder::default();
+        let build_mesh = if options.scenario == Scenario::CupFinal { build_cup_mesh } else { build_mesh };
         let regions = build_mesh(&mut builder.trace, sizes, options);
         let rng = fastrand::Rng::with_seed(options.seed);
         let (source_priorities, actions) = Default::default();
@@ -143,6 +144,10 @@ impl Plan {
         if let Some(downtime_ms) = downtime_ms {
             self.add_action(at_ms + downtime_ms, Action::Fault(Fault::Restart { relay }));
         }
+    }
+
+    pub fn remove_relay_faults(&mut self) {
+        self.actions.retain(|(_, action)| !matches!(action, PlannedAction::Other(Action::Fault(_))));
     }
 
     pub fn add_publisher_fault(&mut self, at_ms: u64, publisher: usize, kind: PublisherFault) {
