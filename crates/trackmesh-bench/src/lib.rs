@@ -20,6 +20,7 @@ mod process;
 mod progress;
 pub mod proxy;
 mod shard;
+mod usage;
 
 pub use local::{replay_locally, serve_local_shard};
 pub use process::bind_lifetime_to_replayer;

@@ -1,13 +1,24 @@
 //! Threads that each run their own Tokio runtime, so that a client's tasks share one core's cache.
 
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+/// A busy thread looks for input this often, as a network card coalesces its interrupts. On loopback, waking it for
+/// each write would cost the writer more than the write. The wait counts in every measured time.
+const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(500);
+/// So many wake-ups may come sooner, so a thread at light load never waits.
+const MAX_WAKE_BURST: u32 = 40;
 
 /// Dropping the pool cancels its tasks.
 pub(crate) struct RuntimePool {
     thread_name: String,
     max_thread_count: usize,
-    runtimes: Vec<Runtime>,
+    /// Dropping a sender ends its thread.
+    runtimes: Vec<(Handle, oneshot::Sender<()>)>,
     selection_count: usize,
 }
 
@@ -20,17 +31,26 @@ impl RuntimePool {
     pub fn select_runtime(&mut self) -> Result<Handle> {
         let index = self.selection_count % self.max_thread_count;
         if index == self.runtimes.len() {
-            let mut builder = Builder::new_multi_thread();
-            builder.worker_threads(1).thread_name(&self.thread_name).enable_all();
-            self.runtimes.push(builder.build().context("cannot start a runtime")?);
+            let runtime = Builder::new_current_thread().on_thread_park(limit_wake_rate).enable_all().build();
+            let (runtime, (guard, stop_signal)) =
+                (runtime.context("cannot start a runtime")?, oneshot::channel());
+            self.runtimes.push((runtime.handle().clone(), guard));
+            std::thread::Builder::new()
+                .name(self.thread_name.clone())
+                .spawn(move || runtime.block_on(stop_signal))?;
         }
         self.selection_count += 1;
-        Ok(self.runtimes[index].handle().clone())
+        Ok(self.runtimes[index].0.clone())
     }
 }
 
-impl Drop for RuntimePool {
-    fn drop(&mut self) {
-        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
+/// Runs whenever a thread has no more work. It is a token bucket of wake-ups.
+fn limit_wake_rate() {
+    thread_local! {
+        static NEXT_WAKE_AT: Cell<Instant> = Cell::new(Instant::now());
     }
+    let now = Instant::now();
+    let wake_at = NEXT_WAKE_AT.get().max(now) + MIN_WAKE_INTERVAL;
+    NEXT_WAKE_AT.set(wake_at);
+    std::thread::sleep(wake_at.saturating_duration_since(now + MIN_WAKE_INTERVAL * MAX_WAKE_BURST));
 }

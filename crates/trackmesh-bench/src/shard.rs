@@ -26,6 +26,7 @@ use crate::fleet::Fleet;
 use crate::network::{RelayLocation, start_proxies};
 use crate::pool::RuntimePool;
 use crate::progress::Progress;
+use crate::usage::UsageSampler;
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,18 +54,23 @@ pub struct ReplayOptions {
 /// One process's share of a replay.
 pub(crate) struct Shard {
     pub index: usize,
+    /// The index of its machine. The shards of a local replay share one.
+    pub host: usize,
     pub trace: Arc<Trace>,
     pub checker: Checker,
     /// The location of every relay of the trace.
     pub locations: Vec<RelayLocation>,
     pub credentials: Credentials,
     pub options: ReplayOptions,
-    /// The size of each pool of threads: publishers, subscribers and proxies.
+    /// The size of the pools of threads for publishers and for proxies.
     pub thread_count: usize,
+    pub subscriber_thread_count: usize,
     pub progress: Arc<Progress>,
     /// When to continue although links are down, because other hosts start regardless. Without it,
     /// a link that stays down is an error.
     pub readiness_deadline: Option<SystemTime>,
+    /// Whether a relay's unexpected exit is only recorded, because other hosts depend on this one. Otherwise it is an error.
+    pub outlives_crashes: bool,
 }
 
 /// A shard whose trace time is running.
@@ -76,6 +82,7 @@ struct Playback<'a> {
     clients: RunningClients,
     sampler: Sampler,
     sampling: JoinSet<Result<()>>,
+    usage_sampler: UsageSampler,
     report: PartialReport,
 }
 
@@ -91,12 +98,15 @@ impl Shard {
         let (progress, readiness_deadline) = Default::default();
         Self {
             index,
+            host: 0,
+            outlives_crashes: false,
             trace,
             checker,
             locations,
             credentials,
             options,
             thread_count,
+            subscriber_thread_count: thread_count,
             progress,
             readiness_deadline,
         }
@@ -122,9 +132,19 @@ impl Shard {
         let clock = TraceClock::new(start_time.await?);
         self.progress.lock_state().clock = Some(clock);
         let (clients, sampler) = (clients.start(self, clock)?, Sampler::new(self, clock));
+        let usage_sampler = UsageSampler::start(clock, self.trace.end, fleet.pids.clone())?;
         let (sampling, report) = Default::default();
-        let mut playback =
-            Playback { shard: self, clock, fleet, child_exits, clients, sampler, sampling, report };
+        let mut playback = Playback {
+            shard: self,
+            clock,
+            fleet,
+            child_exits,
+            clients,
+            sampler,
+            sampling,
+            usage_sampler,
+            report,
+        };
         playback.schedule_samples(0)?;
         playback.play_events(injections.unwrap_or_else(|| mpsc::channel(1).1)).await?;
         playback.check_agreement().await?;
@@ -266,6 +286,8 @@ impl Playback<'_> {
         self.report.merge(self.sampler.finish(usages));
         self.report.merge(self.clients.finish().await?);
         self.report.merge(std::mem::take(&mut self.shard.progress.lock_state().report));
+        self.fleet.crashes.drain(..).for_each(|crash| self.report.record_relay_crash(crash));
+        self.report.record_host_usage(self.shard.host, self.usage_sampler.finish());
         Ok(self.report)
     }
 

@@ -1,4 +1,4 @@
-//! A sparse, mergeable histogram of durations.
+//! Mergeable histograms of durations.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,10 +18,12 @@ pub(crate) struct Histogram {
 
 impl Histogram {
     pub fn record(&mut self, sample: Micros) {
-        let shift = (sample | 1).ilog2().saturating_sub(PRECISION_BITS);
-        let bucket = (shift << PRECISION_BITS) as u16 + (sample >> shift) as u16;
-        *self.counts.entry(bucket).or_default() += 1;
+        *self.counts.entry(find_bucket(sample)).or_default() += 1;
         self.max = self.max.max(sample);
+    }
+
+    pub fn get_max(&self) -> Micros {
+        self.max
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -51,6 +53,37 @@ impl Histogram {
         }
         self.max
     }
+}
+
+/// Has a counter for each bucket up to the highest, so that a sample needs no search.
+#[derive(Default)]
+pub(crate) struct DenseHistogram {
+    counts: Vec<u64>,
+    max: Micros,
+}
+
+impl DenseHistogram {
+    #[inline]
+    pub fn record(&mut self, sample: Micros) {
+        let bucket = usize::from(find_bucket(sample));
+        if bucket >= self.counts.len() {
+            self.counts.resize(bucket + 1, 0);
+        }
+        self.counts[bucket] += 1;
+        self.max = self.max.max(sample);
+    }
+}
+
+impl From<DenseHistogram> for Histogram {
+    fn from(DenseHistogram { counts, max }: DenseHistogram) -> Self {
+        Self { counts: (0..).zip(counts).filter(|(_, count)| *count > 0).collect(), max }
+    }
+}
+
+#[inline]
+fn find_bucket(sample: Micros) -> u16 {
+    let shift = (sample | 1).ilog2().saturating_sub(PRECISION_BITS);
+    (shift << PRECISION_BITS) as u16 + (sample >> shift) as u16
 }
 
 /// Durations in milliseconds. Percentiles are by nearest rank, and 0 without samples.

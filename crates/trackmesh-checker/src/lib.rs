@@ -25,8 +25,9 @@ pub use mesh::{
     AdminError, Endpoint, InterestMoves, LinkInterval, MeshChecker, MonitoredLink, RestartSummary, Sample,
 };
 pub use report::{
-    BackupTimes, BlackScreen, FaultSummary, PartialReport, RelayUsage, Report, SecondSummary,
+    BackupTimes, BlackScreen, FaultSummary, HostLoad, HostSecond, PartialReport, Phase, PhaseKind,
+    ProcessLoad, ProcessRole, RelayCrash, RelayUsage, Report, RoleSummary, SecondSummary, SlowHost, Spread,
     ViolationSummary,
 };
-pub use subscriber::{OpenWaits, SubscriberChecker};
+pub use subscriber::{DeliveryRecorder, OpenWaits, SubscriberChecker};
 pub use violation::{Promise, ViolationKind};

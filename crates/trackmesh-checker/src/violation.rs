@@ -81,6 +81,8 @@ define_kinds! {
     SubscriberRefused => [P1],
     /// There is not exactly one result for a subscriber whose host had no power loss.
     SubscriberNotChecked => [P1],
+    /// A relay exited although no fault asked for it.
+    RelayCrashed => [P1],
     /// A track that stayed covered ended, repeated or skipped at an edit.
     DiscontinuityAtEdit => [P2],
     /// An edit was applied late or never.

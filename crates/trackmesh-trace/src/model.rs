@@ -72,7 +72,7 @@ pub enum LinkKind {
 }
 
 /// A publisher or a subscriber.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub struct Client {
     pub id: String,
     /// The relay to connect to, followed by fallbacks. Never empty.
@@ -81,13 +81,13 @@ pub struct Client {
     pub max_lag: Option<Micros>,
 }
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub struct Event {
     pub at: Micros,
     pub action: Action,
 }
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub enum Action {
     /// Starts a new epoch.
     Publish { publication: usize },
@@ -104,7 +104,7 @@ pub enum Action {
 }
 
 /// An edit that `relay` must refuse, sent on a new session whose interest set is empty.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub struct InvalidEdit {
     pub relay: usize,
     pub remove: Vec<Arc<str>>,
@@ -121,7 +121,7 @@ impl InvalidEdit {
 }
 
 /// A failure, or the recovery from one.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub enum Fault {
     /// SIGKILL.
     Kill { relay: usize },
@@ -150,7 +150,7 @@ pub enum Fault {
 }
 
 /// What happens to a publisher's process.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
 pub enum PublisherFault {
     /// Its connections close, and its tracks get no end.
     Kill,

@@ -14,14 +14,13 @@ use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use process::EmulatedProcess;
 use publisher::{PublisherCommand, PublisherTask};
 use rustc_hash::FxHashMap;
-use subscriber::{SubscriberCommand, SubscriberTask, send_invalid_edit};
+use subscriber::{ConnectedSubscriber, SubscriberCommand, SubscriberThread, send_invalid_edit};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 use tokio::task::{JoinError, JoinSet};
-use tracing::Instrument;
 use trackmesh::{ClientOptions, Publisher, Subscriber};
-use trackmesh_checker::{Checker, PartialReport, SubscriberChecker};
+use trackmesh_checker::{Checker, DeliveryRecorder, PartialReport, SubscriberChecker};
 use trackmesh_trace::{Action, Client, Event, Fault, InvalidEdit, Micros, Trace};
 
 use crate::clock::TraceClock;
@@ -33,7 +32,8 @@ const MAX_CONCURRENT_CONNECTS: usize = 64;
 /// Clients that have their sessions, and wait for the start time.
 pub(crate) struct ConnectedClients {
     publishers: Vec<Connection<Publisher>>,
-    subscribers: Vec<(Connection<Subscriber>, SubscriberChecker)>,
+    /// The runtime of each thread, and its subscribers.
+    subscribers: Vec<(Handle, Vec<ConnectedSubscriber>)>,
     /// Publishers have their own threads, so that a burst of frames delays no subscriber.
     pools: [RuntimePool; 2],
     processes: FxHashMap<ProcessId, EmulatedProcess>,
@@ -62,7 +62,9 @@ pub(crate) struct RunningClients {
 #[derive(Default)]
 struct Dispatcher {
     /// Dropped first, so that no subscriber sees the publishers close.
-    subscribers: FxHashMap<usize, UnboundedSender<SubscriberCommand>>,
+    subscriber_threads: Vec<UnboundedSender<SubscriberCommand>>,
+    /// The thread of each subscriber, and its index there.
+    subscribers: FxHashMap<usize, (usize, usize)>,
     publishers: FxHashMap<ProcessId, UnboundedSender<PublisherCommand>>,
     /// The publishers that have a fault in the trace.
     processes: FxHashMap<ProcessId, EmulatedProcess>,
@@ -83,7 +85,10 @@ impl ConnectedClients {
                 entry.insert(EmulatedProcess::start()?);
             }
         }
-        let mut pools = ["publisher", "subscriber"].map(|role| RuntimePool::new(role, shard.thread_count));
+        let mut pools = [
+            RuntimePool::new("publisher", shard.thread_count),
+            RuntimePool::new("subscriber", shard.subscriber_thread_count),
+        ];
 
         let first_processes = (0..trace.publishers.len()).map(|index| (index, 0));
         let ids: BTreeSet<ProcessId> = first_processes
@@ -105,11 +110,17 @@ impl ConnectedClients {
             indexes.map(|index| Ok(((index, 0), pools[1].select_runtime()?))).collect::<Result<_>>()?;
         let subscribers =
             connect_clients(shard, "subscriber", &trace.subscribers, runtimes, Subscriber::connect).await?;
-        let subscribers = subscribers.into_iter().map(|connection| {
-            let checker = SubscriberChecker::new(&shard.checker, connection.id.0);
-            (connection, checker)
-        });
-        Ok(Self { publishers, subscribers: subscribers.collect(), pools, processes })
+        let mut threads: FxHashMap<_, (Handle, Vec<_>, DeliveryRecorder)> = FxHashMap::default();
+        for Connection { id: (index, _), client, runtime } in subscribers {
+            let (_, members, deliveries) = threads
+                .entry(runtime.id())
+                .or_insert_with(|| (runtime, Vec::new(), DeliveryRecorder::default()));
+            let checker =
+                SubscriberChecker::new(&shard.checker, index).with_delivery_recorder(deliveries.clone());
+            members.push((index, client, checker));
+        }
+        let subscribers = threads.into_values().map(|(runtime, members, _)| (runtime, members)).collect();
+        Ok(Self { publishers, subscribers, pools, processes })
     }
 
     pub fn start(self, shard: &Shard, clock: TraceClock) -> Result<RunningClients> {
@@ -121,12 +132,15 @@ impl ConnectedClients {
             let task = PublisherTask::new(id.0, client, shard.trace.clone(), clock, shard.progress.clone());
             tasks.spawn_on(task.run(commands).map_ok(|()| PartialReport::default()), &runtime);
         }
-        for (Connection { id: (index, _), client, runtime }, checker) in self.subscribers {
+        for (thread_index, (runtime, members)) in self.subscribers.into_iter().enumerate() {
             let (sender, commands) = unbounded_channel();
-            dispatcher.subscribers.insert(index, sender);
-            let task = SubscriberTask::new(index, client, checker, clock, shard.progress.clone());
-            let span = tracing::debug_span!("subscriber", id = shard.trace.subscribers[index].id);
-            tasks.spawn_on(task.run(commands).instrument(span), &runtime);
+            dispatcher.subscriber_threads.push(sender);
+            let locations =
+                members.iter().enumerate().map(|(member, (index, ..))| (*index, (thread_index, member)));
+            dispatcher.subscribers.extend(locations);
+            let (trace, progress) = (shard.trace.clone(), shard.progress.clone());
+            let thread = Arc::new(SubscriberThread { trace, clock, progress, frame_count: 0.into() });
+            tasks.spawn_on(thread.run(members, commands), &runtime);
         }
         let (dispatcher, trace, checker) = (Arc::new(dispatcher), shard.trace.clone(), shard.checker.clone());
         let (scheduler, (guard, stop_signal)) = (dispatcher.clone(), blocking::channel());
@@ -193,9 +207,9 @@ impl RunningClients {
 
     /// Returns whether every subscriber has received everything that it must receive.
     pub async fn is_drained(&self) -> bool {
-        for subscriber in self.dispatcher.subscribers.values() {
+        for thread in &self.dispatcher.subscriber_threads {
             let (sender, reply) = oneshot::channel();
-            _ = subscriber.send(SubscriberCommand::CheckDrained(sender));
+            _ = thread.send(SubscriberCommand::CheckDrained(sender));
             if reply.await == Ok(false) {
                 return false;
             }
@@ -265,8 +279,10 @@ impl Dispatcher {
                 self.processes[&(publisher, process)].impose_fault(kind)
             }
             Action::Interest { subscriber, ref prefixes } => {
-                let command = SubscriberCommand::SetInterest { at: event.at, prefixes: prefixes.clone() };
-                _ = self.subscribers[&subscriber].send(command);
+                let (thread, member) = self.subscribers[&subscriber];
+                let command =
+                    SubscriberCommand::SetInterest { member, at: event.at, prefixes: prefixes.clone() };
+                _ = self.subscriber_threads[thread].send(command);
             }
             _ => {}
         }

@@ -1,139 +1,161 @@
-//! One subscriber of the trace: issues its edits and passes every event to the checker.
+//! The subscribers of one thread: a task for each passes its events to the checker, and one more issues all edits.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
-use trackmesh::{EndReason, Error, Event, PathError, Prefix, Subscriber};
+use tokio::task::JoinSet;
+use trackmesh::{EndReason, Error, Event, PathError, Prefix, Subscriber, SubscriberHandle};
 use trackmesh_checker::{self as checker, PartialReport, SubscriberChecker};
-use trackmesh_trace::{InvalidEdit, MILLISECOND, Micros, Prefixes, to_milliseconds};
+use trackmesh_trace::{InvalidEdit, Micros, Prefixes, Trace, to_milliseconds};
 
 use crate::clock::TraceClock;
 use crate::progress::Progress;
 
-const PROGRESS_INTERVAL: Micros = 500 * MILLISECOND;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds how long a backlog of events delays an edit.
 const MAX_BATCH_EVENTS: usize = 512;
 /// A relay that has not refused an invalid edit after this long counts as having accepted it.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A subscriber's index in the trace, its client and its checker.
+pub(super) type ConnectedSubscriber = (usize, Subscriber, SubscriberChecker);
+
 pub(super) enum SubscriberCommand {
     SetInterest {
+        /// The subscriber's index on its thread.
+        member: usize,
         at: Micros,
         prefixes: Prefixes,
     },
-    /// Asks whether the subscriber has received everything that it must receive.
+    /// Asks whether each subscriber has received everything that it must receive.
     CheckDrained(oneshot::Sender<bool>),
 }
 
-pub(super) struct SubscriberTask {
-    /// The index in the trace.
-    index: usize,
-    subscriber: Subscriber,
-    checker: SubscriberChecker,
-    clock: TraceClock,
-    progress: Arc<Progress>,
-    next_progress_time: Micros,
-    unreported_frame_count: u64,
-    is_refused: bool,
+/// What the subscribers of one thread share.
+pub(super) struct SubscriberThread {
+    pub trace: Arc<Trace>,
+    pub clock: TraceClock,
+    pub progress: Arc<Progress>,
+    /// The frames that `progress` lacks.
+    pub frame_count: AtomicU64,
 }
 
-impl SubscriberTask {
-    pub fn new(
-        index: usize,
-        subscriber: Subscriber,
-        checker: SubscriberChecker,
-        clock: TraceClock,
-        progress: Arc<Progress>,
-    ) -> Self {
-        Self {
-            index,
-            subscriber,
-            checker,
-            clock,
-            progress,
-            next_progress_time: 0,
-            unreported_frame_count: 0,
-            is_refused: false,
-        }
+/// One subscriber. Only tasks of its thread take the lock.
+struct Member {
+    /// The index in the trace.
+    index: usize,
+    handle: SubscriberHandle,
+    /// `None` once it has finished.
+    checker: Mutex<Option<SubscriberChecker>>,
+}
+
+impl Member {
+    fn lock_checker(&self) -> MutexGuard<'_, Option<SubscriberChecker>> {
+        self.checker.lock().expect("the checker does not panic")
     }
 
-    /// Runs until `commands` closes.
-    pub async fn run(mut self, mut commands: UnboundedReceiver<SubscriberCommand>) -> Result<PartialReport> {
-        let mut report = PartialReport::default();
+    fn update_checker<T>(&self, update: impl FnOnce(&mut SubscriberChecker) -> T) -> T {
+        update(self.lock_checker().as_mut().expect("the subscriber has not finished"))
+    }
+}
+
+impl SubscriberThread {
+    /// Runs `subscribers` until `commands` closes.
+    pub async fn run(
+        self: Arc<Self>,
+        subscribers: Vec<ConnectedSubscriber>,
+        mut commands: UnboundedReceiver<SubscriberCommand>,
+    ) -> Result<PartialReport> {
+        let (mut report, mut members, mut tasks) = (PartialReport::default(), Vec::new(), JoinSet::new());
+        for (index, subscriber, checker) in subscribers {
+            let member =
+                Arc::new(Member { index, handle: subscriber.handle(), checker: Mutex::new(Some(checker)) });
+            tasks.spawn(self.clone().check_events(member.clone(), subscriber));
+            members.push(member);
+        }
+        let (mut progress_timer, mut drained_count) = (tokio::time::interval(PROGRESS_INTERVAL), 0);
         loop {
             tokio::select! {
                 biased;
                 command = commands.recv() => match command {
-                    Some(SubscriberCommand::SetInterest { at, prefixes }) => {
-                        self.subscriber.set_interest(parse_prefixes(&prefixes)?);
+                    Some(SubscriberCommand::SetInterest { member, at, prefixes }) => {
+                        members[member].handle.set_interest(parse_prefixes(&prefixes)?);
                         report.record_schedule_lag(self.clock.now().saturating_sub(at));
-                        self.checker.record_edit(at, &prefixes);
+                        members[member].update_checker(|checker| checker.record_edit(at, &prefixes));
                     }
-                    Some(SubscriberCommand::CheckDrained(reply)) => _ = reply.send(self.checker.is_drained()),
+                    Some(SubscriberCommand::CheckDrained(reply)) => {
+                        let is_drained = |member: &&Arc<Member>| member.update_checker(|checker| checker.is_drained());
+                        drained_count += members[drained_count..].iter().take_while(is_drained).count();
+                        _ = reply.send(drained_count == members.len());
+                    }
                     None => break,
                 },
-                event = self.subscriber.receive_event(), if !self.is_refused => match self.record_events(event) {
-                    Err(Error::Refused(reason)) => {
-                        self.is_refused = true;
-                        let event = checker::Event::Refused { reason: &reason.code.to_string() };
-                        self.checker.record_event(self.clock.now(), event);
-                    }
-                    result => result?,
-                },
-                // A subscriber that is cut off has no events.
-                () = self.clock.sleep_until(self.next_progress_time), if self.progress.page_url.is_some() => {
-                    self.update_progress(self.clock.now());
-                }
+                Some(result) = tasks.join_next() => result??,
+                _ = progress_timer.tick() => self.update_progress(&members),
             }
         }
-        report.merge(self.checker.finish(self.clock.now()));
+        for checker in members.iter().filter_map(|member| member.lock_checker().take()) {
+            report.merge(checker.finish(self.clock.now()));
+        }
         Ok(report)
     }
 
-    /// Records `first_event` and the events that arrived with it, at one reading of the clock.
-    fn record_events(&mut self, first_event: Result<Event, Error>) -> Result<(), Error> {
-        let now = self.clock.now();
-        self.record_event(now, &first_event?);
-        for _ in 0..MAX_BATCH_EVENTS {
-            let Some(event) = self.subscriber.try_receive_event()? else { break };
-            self.record_event(now, &event);
+    /// Runs until the subscriber is refused or fails.
+    async fn check_events(
+        self: Arc<Self>,
+        member: Arc<Member>,
+        mut subscriber: Subscriber,
+    ) -> Result<(), Error> {
+        loop {
+            let first_event = subscriber.receive_event().await;
+            let mut checker = member.lock_checker();
+            let Some(checker) = checker.as_mut() else { return Ok(()) };
+            // The events that arrived together share one reading of the clock.
+            let (now, mut frame_count) = (self.clock.now(), 0);
+            let later_events = std::iter::from_fn(|| subscriber.try_receive_event().transpose());
+            let result =
+                [first_event].into_iter().chain(later_events.take(MAX_BATCH_EVENTS)).try_for_each(|event| {
+                    frame_count += u64::from(matches!(event, Ok(Event::Frame(_))));
+                    event.map(|event| self.record_event(&member, checker, now, &event))
+                });
+            self.frame_count.fetch_add(frame_count, Ordering::Relaxed);
+            if let Err(Error::Refused(reason)) = result {
+                checker.record_event(now, checker::Event::Refused { reason: &reason.code.to_string() });
+                return Ok(());
+            }
+            result?;
         }
-        if now >= self.next_progress_time {
-            self.update_progress(now);
-        }
-        Ok(())
     }
 
-    fn update_progress(&mut self, now: Micros) {
-        self.next_progress_time = now + PROGRESS_INTERVAL;
-        let frame_count = std::mem::take(&mut self.unreported_frame_count);
-        self.progress.frames_delivered.fetch_add(frame_count, Ordering::Relaxed);
-        if self.progress.page_url.is_some() {
-            let open_waits = self.checker.measure_open_waits(now);
+    fn update_progress(&self, members: &[Arc<Member>]) {
+        self.progress
+            .frames_delivered
+            .fetch_add(self.frame_count.swap(0, Ordering::Relaxed), Ordering::Relaxed);
+        for member in members.iter().filter(|_| self.progress.page_url.is_some()) {
+            let (open_waits, report) = member.update_checker(|checker| {
+                (checker.measure_open_waits(self.clock.now()), checker.take_report())
+            });
             let mut state = self.progress.lock_state();
-            state.report.merge(self.checker.take_report());
-            state.open_waits.insert(self.index, open_waits);
+            state.report.merge(report);
+            state.open_waits.insert(member.index, open_waits);
         }
     }
 
     #[deny(clippy::wildcard_enum_match_arm)]
-    fn record_event(&mut self, now: Micros, event: &Event) {
+    fn record_event(&self, member: &Member, checker: &mut SubscriberChecker, now: Micros, event: &Event) {
         let applied_prefixes: Vec<&str>;
         let event = match event {
-            Event::Frame(frame) => {
-                self.unreported_frame_count += 1;
-                checker::Event::Frame {
-                    track: frame.track.as_str(),
-                    epoch: frame.epoch.0,
-                    group: frame.group,
-                    index: frame.index,
-                    payload: &frame.payload,
-                }
-            }
+            Event::Frame(frame) => checker::Event::Frame {
+                track: frame.track.as_str(),
+                epoch: frame.epoch.0,
+                group: frame.group,
+                index: frame.index,
+                payload: &frame.payload,
+            },
             Event::EditApplied { prefixes, .. } => {
                 applied_prefixes = prefixes.iter().map(Prefix::as_str).collect();
                 checker::Event::EditApplied { prefixes: &applied_prefixes }
@@ -178,9 +200,13 @@ impl SubscriberTask {
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         };
         if !matches!(event, checker::Event::Frame { .. }) {
-            tracing::debug!(at_ms = to_milliseconds(now), "{event:?}");
+            tracing::debug!(
+                subscriber = self.trace.subscribers[member.index].id,
+                at_ms = to_milliseconds(now),
+                "{event:?}"
+            );
         }
-        self.checker.record_event(now, event);
+        checker.record_event(now, event);
     }
 }
 

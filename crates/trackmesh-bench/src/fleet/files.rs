@@ -76,10 +76,14 @@ impl<'a> RelayFiles<'a> {
         File::options().append(true).create(true).open(&path).with_context(|| format!("cannot open {path:?}"))
     }
 
+    /// Returns the lines from the relay's last panic message, or else the last lines.
     pub fn read_log_tail(&self, relay: usize) -> String {
         let log = fs::read_to_string(self.get_log_path(relay)).unwrap_or_else(|error| error.to_string());
         let lines: Vec<&str> = log.lines().collect();
-        lines[lines.len().saturating_sub(QUOTED_LOG_LINES)..].join("\n")
+        // A backtrace may follow a panic message.
+        let panic_index = lines.iter().rposition(|line| line.contains("panicked at"));
+        let start = panic_index.unwrap_or(lines.len().saturating_sub(QUOTED_LOG_LINES));
+        lines[start..lines.len().min(start + QUOTED_LOG_LINES)].join("\n")
     }
 
     fn get_log_path(&self, relay: usize) -> PathBuf {

@@ -5,18 +5,22 @@ mod throttle;
 
 use std::collections::BTreeMap;
 use std::process::Stdio;
+use std::sync::MutexGuard;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use files::RelayFiles;
 use nix::sys::signal::Signal;
 use nix::sys::wait::WaitStatus;
+use nix::unistd::Pid;
 use throttle::Throttle;
-use trackmesh_trace::Fault;
+use trackmesh_checker::RelayCrash;
+use trackmesh_trace::{Fault, to_milliseconds};
 
 use crate::process::{ChildProcess, create_bound_command};
 use crate::proxy::LinkProxy;
 use crate::shard::Shard;
+use crate::usage::RelayPids;
 
 /// Must stay on one thread, because the kernel kills a relay when its spawning thread exits.
 pub(crate) struct Fleet<'a> {
@@ -24,6 +28,9 @@ pub(crate) struct Fleet<'a> {
     processes: BTreeMap<usize, RelayProcess>,
     proxies: Vec<Option<LinkProxy>>,
     usages: Vec<ProcessUsage>,
+    pub pids: RelayPids,
+    /// The exits that no fault asked for, if the shard outlives them.
+    pub crashes: Vec<RelayCrash>,
     files: RelayFiles<'a>,
 }
 
@@ -61,7 +68,8 @@ impl<'a> Fleet<'a> {
             peers[link.from].push((address, link.cost));
         }
         let files = RelayFiles::create(shard)?;
-        let mut fleet = Self { shard, processes: BTreeMap::new(), proxies, usages: Vec::new(), files };
+        let (processes, usages, pids, crashes) = Default::default();
+        let mut fleet = Self { shard, processes, proxies, usages, pids, crashes, files };
         for relay in (0..peers.len()).filter(|relay| shard.has_relay(*relay)) {
             fleet.files.write_certificate(relay)?;
             fleet.files.write_config(relay, &peers[relay])?;
@@ -115,7 +123,7 @@ impl<'a> Fleet<'a> {
         process.child.send_signal(Signal::SIGHUP)
     }
 
-    /// Reaps exited relays and performs pending restarts. An exit that no fault asked for is an error.
+    /// Reaps exited relays and performs pending restarts. An exit that no fault asked for is a crash or an error.
     pub fn reap_exited_relays(&mut self) -> Result<()> {
         let mut exits = Vec::new();
         for (relay, process) in &self.processes {
@@ -123,9 +131,11 @@ impl<'a> Fleet<'a> {
         }
         for (relay, status) in exits {
             let process = self.processes.remove(&relay).expect("the relay was just listed");
+            self.lock_pids().remove(&relay);
             match (process.state, status) {
                 (ProcessState::Killed, WaitStatus::Signaled(_, Signal::SIGKILL, _)) => {}
                 (_, WaitStatus::Exited(_, 0)) if process.is_stopping() => {}
+                _ if self.shard.outlives_crashes => self.record_crash(relay, status),
                 _ => bail!("unexpected exit {status:?} of {}", self.describe_relay(relay)),
             }
             self.usages.push(process.read_usage(relay)?);
@@ -152,10 +162,25 @@ impl<'a> Fleet<'a> {
         self.usages.drain(..).map(Ok).chain(live_usages).collect()
     }
 
+    fn record_crash(&mut self, relay: usize, status: WaitStatus) {
+        tracing::error!("unexpected exit {status:?} of {}", self.describe_relay(relay));
+        self.crashes.push(RelayCrash {
+            relay: self.shard.trace.relays[relay].id.clone(),
+            at_ms: self.shard.progress.lock_state().clock.map_or(0.0, |clock| to_milliseconds(clock.now())),
+            status: format!("{status:?}"),
+            log: self.files.read_log_tail(relay),
+        });
+    }
+
+    fn lock_pids(&self) -> MutexGuard<'_, BTreeMap<usize, Pid>> {
+        self.pids.lock().expect("no update of the pids panics")
+    }
+
     fn spawn_relay(&mut self, relay: usize) -> Result<()> {
         let mut command = create_bound_command(&self.shard.options.executable);
         command.args(["relay", "--config"]).arg(self.files.get_config_path(relay));
         let child = ChildProcess::spawn(command.stdout(Stdio::null()).stderr(self.files.open_log(relay)?))?;
+        self.lock_pids().insert(relay, child.pid());
         let state = ProcessState::Running;
         self.processes.insert(
             relay,

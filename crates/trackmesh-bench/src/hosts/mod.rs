@@ -55,6 +55,12 @@ pub struct HostReport {
     observations: PartialReport,
 }
 
+impl HostReport {
+    pub fn count_relay_crashes(&self) -> usize {
+        self.observations.count_relay_crashes()
+    }
+}
+
 impl Deployment {
     pub fn new(
         trace: Trace,
@@ -83,7 +89,7 @@ impl Deployment {
         let locations = list::locate_relays(self.relay_hosts.clone(), addresses)?;
         let deadline = start_time - CONNECT_ALLOWANCE;
         let mut shard = Shard::new(index, self.trace.clone(), locations, credentials, options);
-        shard.readiness_deadline = Some(deadline);
+        (shard.host, shard.readiness_deadline, shard.outlives_crashes) = (index, Some(deadline), true);
         self.declare_outages(&shard.checker);
         let mut clock_offset_micros = None;
         let observations = run_until_signal(async {
@@ -150,9 +156,10 @@ impl Deployment {
         let Trace { relays, links, publishers, subscribers, publications, events, end } = &*self.trace;
         (&self.hosts, &self.relay_hosts, end).hash(&mut hasher);
         // `Debug` covers every field, including the floats, which lack `Hash`.
-        format!("{relays:?}{links:?}{publishers:?}{subscribers:?}").hash(&mut hasher);
+        format!("{relays:?}{links:?}{publishers:?}").hash(&mut hasher);
+        subscribers.hash(&mut hasher);
         publications.iter().for_each(|publication| format!("{publication:?}").hash(&mut hasher));
-        events.iter().for_each(|event| format!("{event:?}").hash(&mut hasher));
+        events.hash(&mut hasher);
         hasher.finish()
     }
 }

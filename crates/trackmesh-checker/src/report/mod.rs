@@ -1,7 +1,10 @@
 //! The replay report. `docs/replay.md` describes each field.
 
 mod partial;
+mod phase_tables;
+mod phases;
 mod summary;
+mod usage;
 
 use std::collections::BTreeMap;
 
@@ -10,6 +13,9 @@ use strum::VariantArray;
 use trackmesh_trace::{Fault, Micros, SECOND, to_milliseconds};
 
 pub use self::partial::{PartialReport, SecondSummary};
+pub use self::phases::{Phase, PhaseKind, ProcessRole, RoleSummary, SlowHost, Spread};
+use self::phases::{list_slowest_hosts, summarize_phases};
+pub use self::usage::{HostLoad, HostSecond, ProcessLoad, RelayCrash};
 use crate::checker::Oracle;
 use crate::mesh::check_duplicates;
 use crate::tolerance::{ORDER_TOLERANCE, RECOVERY_TIMEOUT};
@@ -63,6 +69,10 @@ pub struct Report {
     pub restarts: Vec<RestartSummary>,
     pub monitored_links: Vec<MonitoredLink>,
     pub seconds: Vec<SecondSummary>,
+    /// In ascending time, and then the whole trace.
+    pub phases: Vec<Phase>,
+    pub slowest_hosts: Vec<SlowHost>,
+    pub relay_crashes: Vec<RelayCrash>,
 }
 
 impl Report {
@@ -93,6 +103,8 @@ pub struct BlackScreen {
     pub cold: Distribution,
     /// Cold joins, less the round trip to the origin.
     pub cold_excess: Distribution,
+    /// What the round trips of the cold joins alone would give.
+    pub limit: Distribution,
 }
 
 /// The time from an encoder's fault to the first frame of another source, for each subscriber and track.
@@ -187,6 +199,9 @@ impl Checker {
                 .cloned()
                 .unwrap_or_default(),
             restarts: partial.link_states.summarize_restarts(oracle),
+            phases: summarize_phases(oracle, &partial),
+            slowest_hosts: list_slowest_hosts(oracle, &partial),
+            relay_crashes: partial.relay_crashes,
             gap_reasons: partial.gap_counts,
             monitored_links: partial.monitored_links,
             faults,
@@ -231,6 +246,7 @@ fn summarize_black_screen(partial: &PartialReport, seconds: &[SecondSummary]) ->
         cached: partial.cached_join_times.summarize(),
         cold: partial.cold_join_times.summarize(),
         cold_excess: partial.cold_excess_times.summarize(),
+        limit: partial.join_limit_times.summarize(),
     }
 }
 

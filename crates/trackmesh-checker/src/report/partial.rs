@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use trackmesh_trace::{Micros, SECOND, to_milliseconds};
 
+use super::usage::{HostUsage, RelayCrash};
 use crate::histogram::Histogram;
 use crate::mesh::{Counters, Duplicates, LinkStates, MoveSeries, OriginChange};
 use crate::violation::Violations;
@@ -18,6 +19,18 @@ pub(crate) struct SecondTotals {
     /// The number of samples of delivery time for frames of this second, and the largest.
     frame_count: u64,
     max_delay: Micros,
+}
+
+impl SecondTotals {
+    pub fn add_frames(&mut self, frame_count: u64, max_delay: Micros) {
+        self.frame_count += frame_count;
+        self.max_delay = self.max_delay.max(max_delay);
+    }
+
+    /// Returns the longest black-screen time and delivery time.
+    pub fn get_slowest_times(&self) -> [Micros; 2] {
+        [self.join_times.get_max(), self.max_delay]
+    }
 }
 
 /// The edits that were requested, and the frames that were published, in one second of the trace.
@@ -46,6 +59,8 @@ pub struct PartialReport {
     pub(crate) cached_join_times: Histogram,
     pub(crate) cold_join_times: Histogram,
     pub(crate) cold_excess_times: Histogram,
+    /// The round trip to the origin for each cold join, and 0 for each cached one.
+    pub(crate) join_limit_times: Histogram,
     pub(crate) marker_times: Histogram,
     pub(crate) stop_times: Histogram,
     pub(crate) delivery_times: Histogram,
@@ -65,6 +80,9 @@ pub struct PartialReport {
     pub(crate) source_preferences: BTreeSet<(usize, usize)>,
     pub(crate) link_states: LinkStates,
     pub(crate) monitored_links: Vec<MonitoredLink>,
+    /// By host index.
+    pub(crate) host_usages: BTreeMap<usize, HostUsage>,
+    pub(crate) relay_crashes: Vec<RelayCrash>,
 }
 
 impl PartialReport {
@@ -84,6 +102,7 @@ impl PartialReport {
         self.cached_join_times.merge(other.cached_join_times);
         self.cold_join_times.merge(other.cold_join_times);
         self.cold_excess_times.merge(other.cold_excess_times);
+        self.join_limit_times.merge(other.join_limit_times);
         self.marker_times.merge(other.marker_times);
         self.stop_times.merge(other.stop_times);
         self.delivery_times.merge(other.delivery_times);
@@ -94,8 +113,7 @@ impl PartialReport {
         for (second, other_totals) in other.seconds {
             let totals = self.seconds.entry(second).or_default();
             totals.join_times.merge(other_totals.join_times);
-            totals.frame_count += other_totals.frame_count;
-            totals.max_delay = totals.max_delay.max(other_totals.max_delay);
+            totals.add_frames(other_totals.frame_count, other_totals.max_delay);
         }
         self.checked_subscribers.extend(other.checked_subscribers);
         self.counters.merge(other.counters);
@@ -106,6 +124,10 @@ impl PartialReport {
         self.source_preferences.extend(other.source_preferences);
         self.link_states.merge(other.link_states);
         self.monitored_links.extend(other.monitored_links);
+        for (host, usage) in other.host_usages {
+            self.host_usages.entry(host).or_default().merge(usage);
+        }
+        self.relay_crashes.extend(other.relay_crashes);
     }
 
     /// Records that `publisher` activated a standby session at some time within `times`.
@@ -157,13 +179,5 @@ impl PartialReport {
 
     pub(crate) fn get_second(&mut self, time: Micros) -> &mut SecondTotals {
         self.seconds.entry(time / SECOND).or_default()
-    }
-
-    pub(crate) fn record_delivery(&mut self, published_at: Micros, now: Micros) {
-        let delay = now.saturating_sub(published_at);
-        self.delivery_times.record(delay);
-        let totals = self.get_second(published_at);
-        totals.frame_count += 1;
-        totals.max_delay = totals.max_delay.max(delay);
     }
 }

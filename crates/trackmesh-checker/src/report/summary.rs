@@ -3,6 +3,7 @@
 use std::fmt;
 
 use super::Report;
+use super::phase_tables::write_phase_tables;
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -13,6 +14,7 @@ impl fmt::Display for Report {
         }
         let Self { relay_count, track_count, subscriber_count, black_screen_ms: joins, .. } = self;
         let Self { frames_published, frames_delivered, gap_count, busiest_relay, .. } = self;
+        write_phase_tables(formatter, self)?;
         write_row!("mesh", "{relay_count} relays, {track_count} tracks, {subscriber_count} subscribers");
         write_row!("frames", "{frames_published} published, {frames_delivered} delivered, {gap_count} gaps");
         write_row!(
@@ -32,6 +34,10 @@ impl fmt::Display for Report {
         write_row!("black screen", "{}", joins.all);
         write_row!("  cached", "{}", joins.cached);
         write_row!("  cold", "{}", joins.cold);
+        if joins.limit.max > 0.0 {
+            write_row!("  cold excess", "{}", joins.cold_excess);
+            write_row!("  round trips", "{}", joins.limit);
+        }
         if joins.worst_second_p99 > 0.0 {
             write_row!("  worst second", "p99 {:7.2} ms", joins.worst_second_p99);
         }
@@ -94,6 +100,12 @@ impl fmt::Display for Report {
                 link.storm_interval_count,
                 link.control_bytes_per_edit
             );
+        }
+        for crash in &self.relay_crashes {
+            write_row!("CRASH", "{} at {:.0} ms: {}", crash.relay, crash.at_ms, crash.status);
+            for line in crash.log.lines() {
+                write_row!("", "  {}", line.replace(char::is_control, "\u{fffd}"));
+            }
         }
         for (kind, summary) in &self.violation_kinds {
             write_row!("VIOLATION", "{kind} {:?}: {}", summary.promises, summary.count);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use trackmesh_trace::{Micros, Prefixes, to_milliseconds};
 
 use super::coverage::CoveringEdit;
+use super::deliveries::DeliveryRecorder;
 use crate::checker::Oracle;
 use crate::oracle::{Interval, TrackRanges};
 use crate::violation::Shortfall;
@@ -29,10 +30,20 @@ pub(super) struct Context {
     pub applied_edit_count: u64,
     /// The time and the tracks of each prefix gap.
     pub prefix_gaps: Vec<(Micros, Range<usize>)>,
-    pub report: PartialReport,
+    /// The results that every frame changes. [`Self::take_report`] adds them to `report`, which is large.
+    pub frame_count: u64,
+    pub deliveries: DeliveryRecorder,
+    pub report: Box<PartialReport>,
 }
 
 impl Context {
+    pub fn take_report(&mut self) -> PartialReport {
+        let mut report = std::mem::take(&mut *self.report);
+        report.frames_delivered += std::mem::take(&mut self.frame_count);
+        self.deliveries.move_samples(&mut report);
+        report
+    }
+
     pub fn get_relay(&self) -> usize {
         self.oracle.trace.subscribers[self.subscriber].relays[0]
     }

@@ -86,6 +86,7 @@ impl<'a> Join<'a> {
             );
         let (report, wait) = (&mut context.report, until.saturating_sub(requested_at));
         report.get_second(requested_at).join_times.record(wait);
+        report.join_limit_times.record(if is_cached { 0 } else { round_trip });
         if is_cached {
             report.cached_join_times.record(wait);
         } else {

@@ -3,6 +3,7 @@
 mod completeness;
 mod context;
 mod coverage;
+mod deliveries;
 mod end;
 mod failover;
 mod gap;
@@ -24,13 +25,14 @@ use trackmesh_trace::{Micros, Prefixes, identify_payload, to_milliseconds};
 
 use self::context::{Context, PendingEdit};
 use self::coverage::Coverage;
+pub use self::deliveries::DeliveryRecorder;
 use self::track::TrackState;
 pub use self::waits::OpenWaits;
 use crate::ViolationKind::*;
 use crate::checker::Oracle;
 use crate::{Checker, EndReason, Event, PartialReport};
 
-/// Checks one subscriber. Its memory follows the covered tracks, and a valid frame takes no lock.
+/// Checks one subscriber. Its memory follows the covered tracks, and a valid frame takes only the lock of its [`DeliveryRecorder`].
 pub struct SubscriberChecker {
     oracle: Arc<Oracle>,
     context: Context,
@@ -51,7 +53,9 @@ impl SubscriberChecker {
             pending_edits: VecDeque::new(),
             applied_edit_count: 0,
             prefix_gaps: Vec::new(),
-            report: PartialReport::default(),
+            frame_count: 0,
+            deliveries: DeliveryRecorder::default(),
+            report: Box::default(),
         };
         // Fills the lazy tables now, so that building them is not measured as black-screen time.
         let relay = context.get_relay();
@@ -59,6 +63,11 @@ impl SubscriberChecker {
         oracle.get_round_trip(relay, relay);
         let (coverage, tracks, unended_tracks) = Default::default();
         Self { oracle, context, coverage, tracks, unended_tracks }
+    }
+
+    pub fn with_delivery_recorder(mut self, deliveries: DeliveryRecorder) -> Self {
+        self.context.deliveries = deliveries;
+        self
     }
 
     /// Records that the interest set was replaced by `prefixes`. `at` is the scheduled time.
@@ -117,7 +126,7 @@ impl SubscriberChecker {
 
     /// Returns the results since the previous call. They merge with those of [`Self::finish`].
     pub fn take_report(&mut self) -> PartialReport {
-        std::mem::take(&mut self.context.report)
+        self.context.take_report()
     }
 
     /// Checks what is still missing. After the end of the trace, nothing counts as in flight.
@@ -134,7 +143,7 @@ impl SubscriberChecker {
             state.finish(&self.oracle, &mut self.context, until, false);
         }
         self.context.report.checked_subscribers.push(self.context.subscriber);
-        self.context.report
+        self.context.take_report()
     }
 
     fn check_applied_edit(&mut self, prefixes: &[&str]) {
@@ -191,7 +200,7 @@ impl SubscriberChecker {
 
     fn check_frame(&mut self, path: &str, epoch: u64, group: u64, index: u64, payload: &[u8]) {
         let (oracle, context) = (&*self.oracle, &mut self.context);
-        context.report.frames_delivered += 1;
+        context.frame_count += 1;
         let frame = identify_payload(payload).and_then(|(publication, frame_number)| {
             let publication = oracle.trace.publications.get(publication)?;
             let is_valid = *publication.track == *path

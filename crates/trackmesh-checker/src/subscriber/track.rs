@@ -180,7 +180,7 @@ impl TrackState {
         self.end_interruption(oracle, context, now);
         let published_at = publication.get_frame_time(frame_number);
         if published_at >= started_at {
-            context.report.record_delivery(published_at, now);
+            context.deliveries.record_delivery(published_at, now);
         }
         if self.is_failover_pending {
             self.is_failover_pending =

@@ -37,7 +37,7 @@ impl SubscriberChecker {
     /// Returns what [`Self::take_report`] lacks at `now`. It changes no result.
     pub fn measure_open_waits(&mut self, now: Micros) -> OpenWaits {
         self.context.now = now;
-        let report = take(&mut self.context.report);
+        let report = take(&mut *self.context.report);
         // A subscriber that has no relay gets no marker, but waits for the tracks of its edits.
         let mut coverage = self.coverage.clone();
         for index in 0..self.context.pending_edits.len() {
@@ -50,7 +50,7 @@ impl SubscriberChecker {
         let tracks = self.tracks.values().filter(|state| state.is_interrupted(&self.oracle, &self.context));
         OpenWaits {
             interrupted_track_count: tracks.count() as u64,
-            joins: replace(&mut self.context.report, report),
+            joins: replace(&mut *self.context.report, report),
         }
     }
 

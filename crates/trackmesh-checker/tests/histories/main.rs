@@ -7,6 +7,7 @@ mod epochs;
 mod faults;
 mod measurements;
 mod notices;
+mod phases;
 mod sessions;
 mod sources;
 mod stalls;

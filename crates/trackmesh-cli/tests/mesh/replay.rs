@@ -1,13 +1,14 @@
 //! `bench` and `demo`: small replays of each scenario, clean-up, and replays that span hosts.
 
 use std::fs;
+use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 
-use crate::harness::{ReservedAddress, wait_until};
+use crate::harness::{Process, ReservedAddress, wait_until};
 use crate::workspace::Workspace;
 
 /// A diamond whose preferred path is `origin`, `left`, `edge`.
@@ -46,6 +47,11 @@ fn assert_scenario_is_lossless(arguments: &str) -> Value {
 #[test]
 fn replays_a_match_night() {
     assert_scenario_is_lossless("match-night --relays 10 --tracks 200 --duration 4s");
+}
+
+#[test]
+fn replays_a_cup_final() {
+    assert_scenario_is_lossless("cup-final --viewers 40 --matches 5 --duration 6s --no-link-delay");
 }
 
 #[test]
@@ -143,27 +149,62 @@ fn rejects_bad_input_before_it_starts_a_relay() {
     }
 }
 
-#[test]
-fn merges_the_partial_reports_of_two_hosts() {
-    let workspace = Workspace::with_records(DIAMOND, &[], 2500);
+/// Starts `bench replay-host` for two hosts, which write `part-0`, `part-1` and `logs`.
+fn spawn_two_hosts(workspace: &Workspace, reservation: &ReservedAddress) -> [Process; 2] {
     workspace.write_file("hosts", "127.0.0.2\n127.0.0.3\n");
     workspace.run_successfully("cert ca");
     workspace.run_successfully("token keygen");
-    let reservation = ReservedAddress::reserve();
     let base_port = reservation.address.rsplit(':').next().unwrap();
     let start_time = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(7));
-    let hosts = [0, 1].map(|index| {
+    [0, 1].map(|index| {
         workspace.spawn_command(&format!(
             "bench replay-host trace --hosts hosts --host-index {index} --start-at {start_time} \
-             --credentials . --base-port {base_port} --report part-{index}"
+             --credentials . --base-port {base_port} --report part-{index} --keep-logs logs"
         ))
-    });
-    for mut host in hosts {
+    })
+}
+
+#[test]
+fn keeps_the_panic_message_and_the_partial_report_when_a_relay_dies() {
+    let (workspace, reservation) = (Workspace::with_records(DIAMOND, &[], 2500), ReservedAddress::reserve());
+    let mut hosts = spawn_two_hosts(&workspace, &reservation);
+    hosts[1].wait_for_stderr("relays running");
+    let backtrace = "   at an_inner_function\n".repeat(50);
+    let mut log = fs::File::options().append(true).open(workspace.0.path().join("logs/right.log")).unwrap();
+    log.write_all(format!("thread 'main' panicked at src/main.rs:1:1:\ninvalid key\n{backtrace}").as_bytes())
+        .unwrap();
+    let is_target = |pid: &Pid| read_process_file(*pid, "cmdline").contains("right.toml");
+    kill(list_descendants(hosts[1].get_pid()).into_iter().find(is_target).unwrap(), Signal::SIGKILL).unwrap();
+
+    hosts[0].wait_for_exit().assert_success();
+    hosts[1].wait_for_exit().assert_failure(1, &["1 relays exited unexpectedly", "invalid key"]);
+    let mut merge = workspace.spawn_command("bench merge trace --hosts hosts part-0 part-1 --report merged");
+    merge.wait_for_exit().assert_failure(1, &["a promise was violated"]);
+    let report: Value =
+        serde_json::from_slice(&fs::read(workspace.0.path().join("merged")).unwrap()).unwrap();
+    let crash = &report["relay_crashes"][0];
+    assert!(crash["relay"] == "right" && crash["log"].as_str().unwrap().contains("invalid key"), "{crash}");
+    assert_eq!([&report["violation_kinds"]["relay_crashed"]["count"], &report["frames_delivered"]], [1, 60]);
+}
+
+#[test]
+fn merges_the_partial_reports_of_two_hosts() {
+    let (workspace, reservation) = (Workspace::with_records(DIAMOND, &[], 2500), ReservedAddress::reserve());
+    for mut host in spawn_two_hosts(&workspace, &reservation) {
         host.wait_for_exit().assert_success();
     }
 
     let report = workspace.assert_lossless("bench merge trace --hosts hosts part-0 part-1");
     assert_eq!(report["frames_delivered"], 60);
+    let whole_trace = report["phases"].as_array().unwrap().last().unwrap();
+    assert_eq!(whole_trace["busy_percent"]["count"], 2, "{whole_trace}");
+    for role in ["edge", "hub", "replayer"] {
+        let summary = &whole_trace["roles"][role];
+        assert!(
+            summary["cores"].as_f64().unwrap() > 0.0 && summary["thread_run_percent"]["count"] == 2,
+            "{whole_trace}"
+        );
+    }
     let merge_reports = |arguments| {
         workspace.spawn_command(&format!("bench merge trace --hosts hosts {arguments}")).wait_for_exit()
     };

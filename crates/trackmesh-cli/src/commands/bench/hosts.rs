@@ -82,7 +82,14 @@ pub fn replay_on_host(args: ReplayHostArgs) -> Result<(), CliError> {
     };
     let report =
         args.outages.build_deployment(trace, hosts)?.replay_on_host(host, args.relays.build_options()?)?;
-    Ok(write_file(&args.report, serde_json::to_string(&report)?)?)
+    write_file(&args.report, serde_json::to_string(&report)?)?;
+    match report.count_relay_crashes() {
+        0 => Ok(()),
+        count => {
+            Err(anyhow::anyhow!("{count} relays exited unexpectedly; {:?} has their logs", args.report)
+                .into())
+        }
+    }
 }
 
 pub fn merge_reports(args: MergeArgs) -> Result<(), CliError> {
