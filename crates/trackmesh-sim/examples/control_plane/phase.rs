@@ -1,7 +1,9 @@
 //! One event, and what the mesh does in the seconds after it.
 
+use std::cell::Cell;
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use trackmesh_proto::{Event, Timestamp};
 use trackmesh_sim::oracle::mesh::check_agreement;
 use trackmesh_sim::{Observation, World, millis, seconds};
@@ -9,13 +11,38 @@ use trackmesh_sim::{Observation, World, millis, seconds};
 use crate::mesh::Mesh;
 
 pub const TABLE_HEADER: &str = "\
-| Event | Last frame, ms | Last routing message, ms | Routing messages | Routing MB | Control MB | Busiest relay's CPU, ms |
-|---|--:|--:|--:|--:|--:|--:|";
+| Event | Last frame, ms | Last routing message, ms | Routing messages | Paths | Retractions | Claims | Routing MB | Control MB \
+| Busiest relay's CPU, ms | Longest call, ms | Calls over 2 ms |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|";
 
 /// Includes a redial, and the return of interest to a restarted relay (R7).
 const PHASE_DURATION: Duration = seconds(6);
 const SAMPLE_INTERVAL: Duration = millis(50);
-const COUNTERS: [&str; 3] = ["routing_messages_sent", "routing_bytes_sent", "control_bytes_sent"];
+const COUNTERS: [&str; 6] = [
+    "routing_messages_sent",
+    "path_updates_sent",
+    "path_retractions_sent",
+    "claim_updates_sent",
+    "routing_bytes_sent",
+    "control_bytes_sent",
+];
+/// The bound of T4.
+const MAX_CALL_TIME: Duration = millis(2);
+
+thread_local! {
+    static LONG_CALL_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Returns the CPU time of `call` in microseconds. Unlike its wall-clock time, that excludes preemption.
+pub fn measure_call(call: &mut dyn FnMut()) -> u64 {
+    let read_clock =
+        || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is positive");
+    let start = read_clock();
+    call();
+    let call_time = read_clock() - start;
+    LONG_CALL_COUNT.set(LONG_CALL_COUNT.get() + usize::from(call_time > MAX_CALL_TIME));
+    call_time.as_micros() as u64
+}
 
 #[derive(Default)]
 pub struct Phase {
@@ -41,19 +68,25 @@ impl Phase {
 
         let phase = Self::run(world);
 
-        let [message_count, routing_bytes, control_bytes] =
+        let [message_count, path_count, retraction_count, claim_count, routing_bytes, control_bytes] =
             std::array::from_fn(|index| world.sum_relay_counter(COUNTERS[index]) - initial_totals[index]);
         let times =
             world.iter_relays().map(|relay| (world.get_run_time(relay) - initial_times[relay.0], relay));
         let (cpu_time, busiest_relay) = times.max().expect("the mesh has a relay");
+        let relays = Vec::from_iter(world.iter_relays());
+        let calls = relays.into_iter().map(|relay| (world.take_max_call_work(relay), relay));
+        let (call_micros, slowest_relay) = calls.max().expect("the mesh has a relay");
         println!(
-            "| {name} | {} | {} | {message_count} | {:.1} | {:.1} | {} ({}) |",
+            "| {name} | {} | {} | {message_count} | {path_count} | {retraction_count} | {claim_count} | {:.1} | {:.1} | {} ({}) | {:.1} ({}) | {} |",
             phase.last_frame_time.duration_since(phase.start).as_millis(),
             phase.last_routing_time.duration_since(phase.start).as_millis(),
             routing_bytes as f64 / 1e6,
             control_bytes as f64 / 1e6,
             cpu_time.as_millis(),
             world.get_name(busiest_relay),
+            call_micros as f64 / 1e3,
+            world.get_name(slowest_relay),
+            LONG_CALL_COUNT.take(),
         );
         let Self { frame_count, gap_count, .. } = phase;
         if frame_count != expected_count || gap_count > 0 {
@@ -62,7 +95,10 @@ impl Phase {
             )
             .into());
         }
-        Ok(check_agreement(world)?)
+        if !mesh.has_cut_links {
+            check_agreement(world)?;
+        }
+        Ok(())
     }
 
     fn run(world: &mut World) -> Self {

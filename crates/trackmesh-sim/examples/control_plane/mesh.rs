@@ -1,6 +1,7 @@
-//! A trace's relays, tracks and initial interest sets, in a simulated world.
+//! A trace's relays, tracks and interest sets, in a simulated world.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_proto::{Path, PrefixSet, RelayConfig, TrackHandle};
@@ -14,15 +15,19 @@ const PROBE_PAYLOAD: [u8; 200] = [0; 200];
 /// Relays have the same index in the world as in the trace.
 pub struct Mesh<'a> {
     pub world: World,
+    pub has_cut_links: bool,
     trace: &'a Trace,
     publishers: Vec<NodeId>,
     subscribers: Vec<NodeId>,
+    /// The interest sets that each subscriber has yet to apply, last first.
+    edits: Vec<Vec<&'a [Arc<str>]>>,
     tracks: BTreeMap<Path, (NodeId, TrackHandle)>,
 }
 
 impl<'a> Mesh<'a> {
     pub fn new(trace: &'a Trace, seed: u64) -> Self {
         let mut world = World::new(seed);
+        world.set_call_meter(crate::phase::measure_call);
         world.enable_profiling();
         for relay in &trace.relays {
             let config = RelayConfig::new(relay.id.parse().expect("generated relay ids are valid"));
@@ -42,7 +47,13 @@ impl<'a> Mesh<'a> {
         };
         let publishers = add_clients(&trace.publishers, World::add_publisher);
         let subscribers = add_clients(&trace.subscribers, World::add_subscriber);
-        Self { world, trace, publishers, subscribers, tracks: BTreeMap::new() }
+        let mut edits = vec![Vec::new(); trace.subscribers.len()];
+        for event in trace.events.iter().rev() {
+            if let Action::Interest { subscriber, prefixes } = &event.action {
+                edits[*subscriber].push(&prefixes[..]);
+            }
+        }
+        Self { world, has_cut_links: false, trace, publishers, subscribers, edits, tracks: BTreeMap::new() }
     }
 
     /// Creates every track and sets each subscriber's first interest set, all in one instant.
@@ -55,12 +66,15 @@ impl<'a> Mesh<'a> {
                 (publisher, result.expect("generated paths are valid"))
             });
         }
-        for event in &self.trace.events {
-            if let Action::Interest { subscriber, prefixes } = &event.action
-                && self.get_interest(self.subscribers[*subscriber]).is_empty()
-            {
-                let (node, prefixes) = (self.subscribers[*subscriber], parse_prefixes(prefixes));
-                self.world.update_subscriber(node, |core, now| core.set_interest(now, prefixes));
+        self.apply_next_edits();
+    }
+
+    /// Sets the next interest set of each subscriber that has one.
+    pub fn apply_next_edits(&mut self) {
+        for (node, edits) in self.subscribers.iter().zip(&mut self.edits) {
+            if let Some(prefixes) = edits.pop().filter(|_| self.world.has_process(*node)) {
+                let prefixes = parse_prefixes(prefixes);
+                self.world.update_subscriber(*node, |core, now| core.set_interest(now, prefixes));
             }
         }
     }
@@ -95,8 +109,17 @@ impl<'a> Mesh<'a> {
         NodeId(self.trace.publishers[0].relays[0])
     }
 
-    /// Lists the relays of `region` and their clients.
-    pub fn list_region_nodes(&self, region: &str) -> Vec<NodeId> {
+    /// Lists the hubs and cores that have a link to `relay`.
+    pub fn list_backbone_neighbours(&self, relay: NodeId) -> Vec<NodeId> {
+        let ends = self.trace.links.iter().flat_map(|link| [(link.from, link.to), (link.to, link.from)]);
+        ends.filter(|&(end, other)| end == relay.0 && self.trace.relays[other].transit_cost == 0)
+            .map(|(_, other)| NodeId(other))
+            .collect()
+    }
+
+    /// Lists the relays in the region of `relay`, and their clients.
+    pub fn list_region_nodes(&self, relay: NodeId) -> Vec<NodeId> {
+        let region = &*self.trace.relays[relay.0].region;
         let clients = self.trace.publishers.iter().chain(&self.trace.subscribers);
         let client_nodes = (clients.zip(self.publishers.iter().chain(&self.subscribers)))
             .filter(|(client, _)| self.trace.relays[client.relays[0]].region == region)
