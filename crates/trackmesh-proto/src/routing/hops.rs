@@ -44,6 +44,12 @@ pub struct HopList {
 }
 
 impl HopList {
+    /// Returns whether [`Self::prepend_hop`] has the same result for `self` and `other`.
+    pub fn is_advertised_like(&self, other: &Self) -> bool {
+        let [tags, other_tags] = [self, other].map(|list| list.tags.iter().take(MAX_LISTED_HOPS - 1));
+        self.link_count == other.link_count && tags.eq(other_tags)
+    }
+
     /// Returns the list to advertise after selecting this one from `sender`.
     pub fn prepend_hop(&self, sender: HopTag) -> Self {
         let transit_tag = (self.link_count > 0).then_some(sender);

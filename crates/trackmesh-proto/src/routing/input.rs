@@ -129,6 +129,9 @@ impl Router {
         path: Option<ReceivedPath>,
     ) {
         let previous = self.neighbours[neighbour].get_path(origin);
+        let has_same_hops = previous.zip(path).is_some_and(|(previous, path)| {
+            self.hop_table.get(previous.hops).is_advertised_like(self.hop_table.get(path.hops))
+        });
         self.neighbours[neighbour].set_path(origin, path);
         if let Some(path) = path {
             self.hop_table.retain(path.hops);
@@ -137,8 +140,7 @@ impl Router {
             self.hop_table.release(previous.hops);
         }
         let is_worse = previous.is_some_and(|previous| path.is_none_or(|path| path.cost > previous.cost));
-        let has_new_hops = previous.map(|path| path.hops) != path.map(|path| path.hops);
-        self.select_path(now, origin, Some(PathChange { neighbour, is_worse, has_new_hops }));
+        self.select_path(now, origin, Some(PathChange { neighbour, is_worse, has_new_hops: !has_same_hops }));
         self.reconcile_advertisement(now, origin, neighbour);
     }
 }
