@@ -89,7 +89,7 @@ impl Router {
             Entry::ClaimsRequest { origin, claims_version } => {
                 let Some(origin) = self.origins.find(origin) else { return Ok(()) };
                 self.limit_claims_version(origin, neighbour, claims_version);
-                self.neighbours.queue_output(neighbour, origin, Flag::ClaimsDue, Urgency::Immediate);
+                self.neighbours.queue_output(neighbour, origin, Flag::AwaitsClaims, Urgency::Immediate);
             }
             Entry::TableEnd => self.neighbours[neighbour].has_received_table = true,
             Entry::Ping { nonce } => {

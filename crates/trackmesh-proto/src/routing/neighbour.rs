@@ -6,6 +6,7 @@ use super::IDLE_QUEUE_CAPACITY;
 use super::hops::{HopListId, HopTag};
 use super::message::MAX_COST;
 use super::origin::OriginIndex;
+use super::replication::PushAllowance;
 use crate::{OriginId, RelayId, SessionId, Timestamp};
 
 /// A path as a neighbour advertised it.
@@ -31,6 +32,8 @@ pub enum Flag {
     AwaitsSeqno = 64,
     /// The neighbour is to be asked for the seqno that makes its path feasible (R9).
     FeasibilityRequestDue = 128,
+    /// The neighbour has sent a `CLAIMS_REQUEST` that is not yet answered.
+    AwaitsClaims = 256,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -40,7 +43,7 @@ struct Row {
     claims_version: u64,
 }
 
-// With its byte of flags, a pair takes 25 bytes: 20 MB for 400 neighbours and 2,000 origins.
+// With its flags, a pair takes 26 bytes: 21 MB for 400 neighbours and 2,000 origins.
 const _: () = assert!(size_of::<Row>() <= 24);
 
 pub struct Neighbour {
@@ -54,6 +57,7 @@ pub struct Neighbour {
     /// Whether the same process has been unusable before.
     pub has_stalled: bool,
     pub has_received_table: bool,
+    pub push_allowance: PushAllowance,
     /// The nonces of the `PING` and `PONG` to send, and of the last `PONG` received.
     pub due_ping: Option<u64>,
     pub due_pong: Option<u64>,
@@ -62,7 +66,7 @@ pub struct Neighbour {
     pub initial_origin_count: Option<usize>,
     /// `rows` and `flags` are indexed by origin, and grow on the first write.
     rows: Vec<Row>,
-    flags: Vec<u8>,
+    flags: Vec<u16>,
     queue: VecDeque<OriginIndex>,
     /// The session is waiting to be returned by `poll_writable`.
     pub is_writable: bool,
@@ -80,6 +84,7 @@ impl Neighbour {
             usable_since: now,
             has_stalled: false,
             has_received_table: false,
+            push_allowance: PushAllowance::default(),
             due_ping: None,
             due_pong: None,
             last_pong: None,
@@ -121,14 +126,14 @@ impl Neighbour {
     }
 
     pub fn has_flag(&self, origin: OriginIndex, flag: Flag) -> bool {
-        self.flags.get(origin.to_key()).is_some_and(|flags| flags & flag as u8 != 0)
+        self.flags.get(origin.to_key()).is_some_and(|flags| flags & flag as u16 != 0)
     }
 
     /// Sets `flag` to `is_set`, and returns its previous value.
     pub fn replace_flag(&mut self, origin: OriginIndex, flag: Flag, is_set: bool) -> bool {
         let flags = get_or_extend(&mut self.flags, origin);
-        let was_set = *flags & flag as u8 != 0;
-        *flags = if is_set { *flags | flag as u8 } else { *flags & !(flag as u8) };
+        let was_set = *flags & flag as u16 != 0;
+        *flags = if is_set { *flags | flag as u16 } else { *flags & !(flag as u16) };
         was_set
     }
 

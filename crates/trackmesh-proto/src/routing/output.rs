@@ -18,6 +18,9 @@ use crate::{Prefix, SessionId, Timestamp};
 const MAX_FIXED_ENTRY_BYTES: usize = 512;
 const _: () = assert!(MAX_FIXED_ENTRY_BYTES + MAX_CLAIM_BYTES <= MAX_MESSAGE_BYTES);
 
+/// The default cost. A costlier link may be so long that a request would delay a new track.
+const MAX_SHORT_LINK_COST: u32 = 10;
+
 /// The `hops_index` of each list in one message, by next hop and the list that it advertised.
 type HopsIndexes = FxHashMap<Option<(NeighbourIndex, HopListId)>, u64>;
 
@@ -28,7 +31,7 @@ impl Router {
     }
 
     /// Appends one message body of at most [`MAX_MESSAGE_BYTES`]. Returns false if nothing is due.
-    pub fn encode_message(&mut self, _now: Timestamp, session: SessionId, body: &mut Vec<u8>) -> bool {
+    pub fn encode_message(&mut self, now: Timestamp, session: SessionId, body: &mut Vec<u8>) -> bool {
         let neighbour = self.neighbours.find(session).filter(|index| self.neighbours[*index].has_output());
         let Some(neighbour) = neighbour else { return false };
         let (start, mut hops_indexes) = (body.len(), HopsIndexes::default());
@@ -44,13 +47,19 @@ impl Router {
             }
             let Some(origin) = self.neighbours[neighbour].peek_queue() else { break };
             let cost = self.get_advertisement(origin).get_cost_for(neighbour, &self.neighbours[neighbour]);
-            let claim_bytes = cost.map_or(0, |_| count_claim_bytes(self.get_due_claims(origin, neighbour)));
+            let are_claims_due = cost.is_some() && self.are_claims_due(now, origin, neighbour);
+            let claim_bytes =
+                if are_claims_due { count_claim_bytes(self.get_unnamed_claims(origin, neighbour)) } else { 0 };
             if body.len() - start + MAX_FIXED_ENTRY_BYTES + claim_bytes > MAX_MESSAGE_BYTES {
                 break;
             }
-            self.encode_advertisement(origin, neighbour, cost, &mut hops_indexes, body);
+            self.encode_advertisement(origin, neighbour, cost, are_claims_due, &mut hops_indexes, body);
+            if are_claims_due {
+                self.encode_claims(now, origin, neighbour, body);
+            }
             self.encode_requests(origin, neighbour, body);
             self.neighbours[neighbour].replace_flag(origin, Flag::ClaimsDue, false);
+            self.neighbours[neighbour].replace_flag(origin, Flag::AwaitsClaims, false);
             self.neighbours[neighbour].pop_queue();
         }
         let byte_count = body.len() - start;
@@ -59,18 +68,20 @@ impl Router {
         byte_count > 0
     }
 
-    /// Returns the claims to send with a path. An initial table has only the local ones: its receiver
-    /// typically has the others already, and otherwise needs them from only one of its neighbours.
-    fn get_due_claims(&self, origin: OriginIndex, neighbour: NeighbourIndex) -> &[Prefix] {
-        let neighbour = &self.neighbours[neighbour];
+    /// Returns the claims that follow the highest version that either end has named to the other.
+    fn get_unnamed_claims(&self, origin: OriginIndex, neighbour: NeighbourIndex) -> &[Prefix] {
+        self.origins[origin].claims.get_suffix(self.neighbours[neighbour].get_claims_version(origin))
+    }
+
+    /// Returns whether claims follow the path. An initial table has only the local ones, and so has a flood on a
+    /// short link: its receiver needs them from only one of its neighbours.
+    fn are_claims_due(&self, now: Timestamp, origin: OriginIndex, index: NeighbourIndex) -> bool {
+        let neighbour = &self.neighbours[index];
         let has_exchanged_tables = neighbour.has_received_table && neighbour.initial_origin_count.is_none();
-        if !has_exchanged_tables
-            && origin != OriginIndex::LOCAL
-            && !neighbour.has_flag(origin, Flag::ClaimsDue)
-        {
-            return &[];
-        }
-        self.origins[origin].claims.get_suffix(neighbour.get_claims_version(origin))
+        let is_pushed = (has_exchanged_tables || neighbour.has_flag(origin, Flag::ClaimsDue))
+            && (neighbour.link_cost > MAX_SHORT_LINK_COST || neighbour.push_allowance.has_capacity(now));
+        (is_pushed || origin == OriginIndex::LOCAL || neighbour.has_flag(origin, Flag::AwaitsClaims))
+            && !self.get_unnamed_claims(origin, index).is_empty()
     }
 
     /// Returns the `hops_index` of the selected path, and defines it on first use in the message.
@@ -86,12 +97,13 @@ impl Router {
         })
     }
 
-    /// Encodes the due path and claims, or a retraction if `cost` is `None`.
+    /// Encodes the due path, or a retraction if `cost` is `None`.
     fn encode_advertisement(
         &mut self,
         origin: OriginIndex,
         neighbour: NeighbourIndex,
         cost: Option<u64>,
+        are_claims_due: bool,
         hops_indexes: &mut HopsIndexes,
         body: &mut Vec<u8>,
     ) {
@@ -107,26 +119,23 @@ impl Router {
             return;
         };
         let version = state.claims.get_version();
-        let are_claims_due = !self.get_due_claims(origin, neighbour).is_empty();
-        if is_path_due || !was_advertised {
+        let is_version_due = !are_claims_due && self.neighbours[neighbour].get_claims_version(origin) < version;
+        if is_path_due || !was_advertised || is_version_due {
             let hops_index = self.encode_hops(origin, hops_indexes, body);
             // A version would make the receiver request the claims that follow.
             let claims_version = if are_claims_due { 0 } else { version };
             Entry::Path { origin: state.id, seqno: state.seqno, cost, hops_index, claims_version }
                 .encode(body);
+            self.neighbours[neighbour].raise_claims_version(origin, claims_version);
             self.counters.increment(Counter::PathUpdatesSent);
             if state.seqno >= state.inbound_request_seqno {
                 self.neighbours[neighbour].replace_flag(origin, Flag::AwaitsSeqno, false);
             }
         }
-        if are_claims_due {
-            self.encode_claims(origin, neighbour, body);
-        }
-        self.neighbours[neighbour].raise_claims_version(origin, version);
     }
 
-    fn encode_claims(&mut self, origin: OriginIndex, neighbour: NeighbourIndex, body: &mut Vec<u8>) {
-        let (state, prefixes) = (&self.origins[origin], self.get_due_claims(origin, neighbour));
+    fn encode_claims(&mut self, now: Timestamp, origin: OriginIndex, neighbour: NeighbourIndex, body: &mut Vec<u8>) {
+        let (state, prefixes) = (&self.origins[origin], self.get_unnamed_claims(origin, neighbour));
         let mut encoded_prefixes = Vec::with_capacity(count_claim_bytes(prefixes));
         prefixes.iter().for_each(|prefix| encoded_prefixes.write_text(prefix.as_str()));
         let suffix = ClaimSuffix {
@@ -136,7 +145,12 @@ impl Router {
             prefix_count: prefixes.len() as u16,
             encoded_prefixes: encoded_prefixes.into(),
         };
+        let (start, neighbour) = (body.len(), &mut self.neighbours[neighbour]);
         Entry::Claims { origin: state.id, suffix }.encode(body);
+        neighbour.raise_claims_version(origin, state.claims.get_version());
+        if origin != OriginIndex::LOCAL && !neighbour.has_flag(origin, Flag::AwaitsClaims) {
+            neighbour.push_allowance.spend(now, body.len() - start);
+        }
         self.counters.increment(Counter::ClaimUpdatesSent);
     }
 

@@ -1,5 +1,5 @@
-//! Replicates claims (R5): changes are pushed along advertised paths, and a relay that lacks the
-//! start of a list requests it from one neighbour.
+//! Replicates claims (R5): changes are pushed along advertised paths. In a flood, paths name only the version,
+//! and a relay that lacks it, or the start of a list, requests it from one neighbour.
 
 use std::time::Duration;
 
@@ -17,6 +17,29 @@ use crate::{CloseCode, CloseReason, Prefix, RelayIdError, Timestamp};
 /// Claim changes are forwarded at once at up to one per interval, and batched above that rate.
 const PUSH_INTERVAL: Duration = Duration::from_millis(100);
 pub const MAX_PUSH_BURST: u32 = 20;
+
+/// A link pushes 2 KB of other origins' claims a second, which are about 25 origins. A relay with 20 neighbours
+/// gets each pushed claim 20 times, and each requested one once.
+const PUSH_TIME_PER_BYTE: Duration = Duration::from_micros(500);
+const MAX_PUSH_DEBT: Duration = Duration::from_secs(1);
+
+/// The token bucket of one link for claims that its neighbour has not requested.
+#[derive(Default)]
+pub struct PushAllowance {
+    /// When the bucket is full again.
+    refill_time: Timestamp,
+}
+
+impl PushAllowance {
+    pub fn has_capacity(&self, now: Timestamp) -> bool {
+        self.refill_time < now + MAX_PUSH_DEBT
+    }
+
+    pub fn spend(&mut self, now: Timestamp, byte_count: usize) {
+        let refill_time = self.refill_time.max(now) + PUSH_TIME_PER_BYTE * byte_count as u32;
+        self.refill_time = refill_time.min(now + MAX_PUSH_DEBT * 2);
+    }
+}
 
 /// Limits the message rate while thousands of matches start, since every claim crosses every link.
 #[derive(Default)]

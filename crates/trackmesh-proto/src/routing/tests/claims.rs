@@ -118,6 +118,20 @@ fn sustained_claim_changes_are_batched() {
 }
 
 #[test]
+fn flood_of_claims_reaches_a_relay_from_one_of_its_hubs() {
+    let (hubs, edge) = (1..=8, 9);
+    let mut network = Network::with_links(&Vec::from_iter(hubs.flat_map(|hub| [(0, hub, 10), (hub, edge, 10)])));
+    let origins = Vec::from_iter((0..200).map(|index| network.add_node(&format!("origin-{index}"))));
+    origins.iter().for_each(|origin| _ = network.add_link(*origin, 0, 10, from_millis(1)));
+    network.run_for(from_millis(10));
+    origins.iter().for_each(|origin| network.add_track(*origin, &format!("/league/match-{origin:0100}")));
+    network.run_for(from_millis(100));
+    network.assert_converged();
+    let redundant_count = get_metric(&network.nodes[edge].router, "claim_updates_redundant");
+    assert!(redundant_count < origins.len() as u64, "{redundant_count} redundant updates");
+}
+
+#[test]
 fn claims_arrive_from_a_second_neighbour_when_the_first_dies() {
     let mut network = build_chain();
     network.add_track(1, "/track");

@@ -132,3 +132,16 @@ fn cost_decreases_share_one_message_and_an_increase_is_sent_at_once() {
     network.run_for(from_millis(1));
     network.assert_converged();
 }
+
+#[test]
+fn change_of_an_omitted_hop_is_not_advertised() {
+    let mut network = Network::with_links(&[(0, 1, 1), (0, 2, 1), (1, 3, 1), (2, 3, 1), (3, 4, 1), (4, 5, 1), (5, 6, 1)]);
+    network.add_track(0, "/track");
+    network.run_for(from_millis(5_000));
+    let Upstream::Session(session) = network.get_upstream(3, 0) else { panic!("node 3 has no upstream") };
+    let initial_count = get_metric(&network.nodes[5].router, "path_updates_sent");
+    network.close_link(session);
+    network.run_for(from_millis(100));
+    network.assert_converged();
+    assert_eq!(get_metric(&network.nodes[5].router, "path_updates_sent"), initial_count);
+}
