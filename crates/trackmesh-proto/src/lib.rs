@@ -30,7 +30,7 @@ mod rate;
 mod relay;
 mod requester;
 mod responder;
-pub mod routing;
+mod routing;
 mod scope;
 mod session;
 mod slot;

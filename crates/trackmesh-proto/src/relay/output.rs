@@ -25,7 +25,6 @@ impl Relay {
             while batch.has_capacity() && self.router.encode_message(context.now, session, &mut body) {
                 batch.write_session_message(SessionMessage::Routing(&body));
                 body.clear();
-                context.timer_table.set(Timer::Routing, self.router.poll_timeout());
             }
         }
         // `GRANT` and `ROUTING` are outside the share, because a route change must not overtake them.

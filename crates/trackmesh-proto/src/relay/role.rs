@@ -16,6 +16,7 @@ use super::lifecycle::{Phase, START_TIMEOUT};
 use super::origin::OriginTracks;
 use super::route_window::RouteWindow;
 use crate::batch::Batch;
+use crate::budget::Work;
 use crate::context::Context;
 use crate::engine::Role;
 use crate::node::Node;
@@ -124,7 +125,8 @@ impl Relay {
 
     /// Carries the router's decisions over to the forwarder. It follows every call that changes the router.
     pub fn apply_routing_events(&mut self, node: &mut Node) {
-        while let Some(event) = self.router.poll_event() {
+        while let Some(event) = self.poll_routing_event(&mut node.context) {
+            node.context.budget.spend(Work::Change, 1);
             let (origin, has_new_claims) = match event {
                 RoutingEvent::UpstreamChanged { origin } => (origin, false),
                 RoutingEvent::ClaimsChanged { origin } | RoutingEvent::OriginForgotten { origin } => {
@@ -151,6 +153,9 @@ impl Relay {
                 origin,
             );
         }
+        if !self.router.has_stale_origins() {
+            self.forwarder.get_supply_mut().upstreams.clear_closed_sessions();
+        }
         self.forwarder.check_assignments(&mut node.context, &self.router);
         let partition = self.router.get_partition();
         if std::mem::replace(&mut self.partition, partition) != partition {
@@ -161,9 +166,24 @@ impl Relay {
         while let Some(session) = self.router.poll_writable() {
             node.context.urgent.push(session.into());
         }
-        node.context.timer_table.set(Timer::Routing, self.router.poll_timeout());
+        match self.router.poll_timeout() {
+            deadline if deadline <= node.now() => node.context.schedule_work(Timer::Routing),
+            deadline => node.context.timer_table.set(Timer::Routing, deadline),
+        }
         if !self.is_transit_enabled && self.router.count_synced_neighbours() >= self.config.peer_count {
             self.enable_transit(node);
+        }
+    }
+
+    /// Runs the router's pending work until it has an event, or the work budget is spent.
+    fn poll_routing_event(&mut self, context: &mut Context) -> Option<RoutingEvent> {
+        loop {
+            let event = self.router.poll_event();
+            if event.is_some()
+                || !(context.budget.has_capacity() && self.router.run_step(context.now, &mut context.budget))
+            {
+                return event;
+            }
         }
     }
 
@@ -303,7 +323,7 @@ impl Role for Relay {
         match (message, self.is_neighbour(session)) {
             (SessionMessage::Token(token), false) => return self.renew_token(node, id, &token.0),
             (SessionMessage::Routing(body), true) => {
-                let result = self.router.handle_message(now, id, body);
+                let result = self.router.handle_message(now, id, body, &mut node.context.budget);
                 self.apply_routing_events(node);
                 return result;
             }
@@ -525,6 +545,9 @@ impl Role for Relay {
             self.recalls.handle_link_close(node, &self.router, session, reason.code, origin);
             self.router.remove_neighbour(node.now(), session.id);
             self.apply_routing_events(node);
+        }
+        if session.has_relay_peer() && self.router.has_stale_origins() {
+            self.forwarder.get_supply_mut().upstreams.insert_closed_session(session.id);
         }
         self.origin_tracks.leaves.set_leaf(session.id, false);
         self.recalls.remove_session(session.id);

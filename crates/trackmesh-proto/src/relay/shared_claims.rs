@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crate::budget::Work;
 use crate::context::Context;
 use crate::routing::Router;
 use crate::store::TrackStore;
@@ -10,31 +11,43 @@ use crate::{OriginId, Path, Scope, Timestamp};
 
 /// The claims that other origins also have, with the time until which they count as new.
 #[derive(Debug, Default)]
-pub(super) struct SharedClaims(BTreeMap<OriginId, (Timestamp, Vec<Range<Path>>)>);
+pub(super) struct SharedClaims {
+    entries: BTreeMap<OriginId, (Timestamp, Vec<Range<Path>>)>,
+    /// When the expired entries are next removed.
+    sweep_time: Timestamp,
+}
 
 impl SharedClaims {
     /// Follows a change of the claims of `origin`.
     pub fn update_origin(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         router: &Router,
         store: &TrackStore,
         origin: OriginId,
     ) {
-        self.0.retain(|other, (deadline, _)| *other != origin && context.now < *deadline);
-        let claims = router.get_claims(origin).unwrap_or_default().iter().filter(|claim| {
+        let deadline = context.now + context.timers.grace_period;
+        if self.sweep_time <= context.now {
+            self.sweep_time = deadline;
+            self.entries.retain(|_, (deadline, _)| context.now < *deadline);
+        }
+        let claims = router.get_claims(origin).unwrap_or_default();
+        context.budget.spend(Work::Visit, claims.len());
+        let claims = claims.iter().filter(|claim| {
             store.get_index().has_tracks(Scope::ANY, &claim.to_range())
-                && router.find_origins(claim).len() > 1
+                && router.has_other_origin(claim, origin)
         });
         let paths = Vec::from_iter(claims.map(|claim| claim.to_range()));
-        if !paths.is_empty() {
-            self.0.insert(origin, (context.now + context.timers.grace_period, paths));
-        }
+        _ = if paths.is_empty() {
+            self.entries.remove(&origin)
+        } else {
+            self.entries.insert(origin, (deadline, paths))
+        };
     }
 
     /// Returns the paths within which an edit of `scope` carries resume cursors for the tracks of every origin.
     pub fn get_paths(&self, now: Timestamp, scope: Scope) -> &[Range<Path>] {
-        let entry = scope.get_origin().and_then(|origin| self.0.get(&origin));
+        let entry = scope.get_origin().and_then(|origin| self.entries.get(&origin));
         entry.filter(|(deadline, _)| now < *deadline).map_or(&[], |(_, paths)| paths)
     }
 }

@@ -61,14 +61,6 @@ impl Router {
         });
     }
 
-    /// Queues every path to a remote origin, after a change that affects them all.
-    pub(super) fn advertise_transit_paths(&mut self, now: Timestamp) {
-        for origin in self.origins.list_indexes().into_iter().filter(|origin| *origin != OriginIndex::LOCAL) {
-            self.select_path(now, origin, None);
-            self.advertise_path(origin, Urgency::Immediate);
-        }
-    }
-
     /// Queues the path or its retraction, if R4 now gives a different result for `neighbour`.
     pub(super) fn reconcile_advertisement(
         &mut self,
@@ -89,7 +81,8 @@ impl Router {
         let cost = match state.next_hop {
             _ if state.claims.is_empty() => None,
             Some(_) if self.is_transit_enabled => {
-                Some((state.distance + self.get_transit_cost(origin)).min(MAX_COST))
+                // `feasible_cost` is higher only until a stale origin has followed a lower `transit_cost`.
+                Some((state.distance + self.get_transit_cost(origin)).max(state.feasible_cost).min(MAX_COST))
             }
             _ => (origin == OriginIndex::LOCAL).then_some(0),
         };

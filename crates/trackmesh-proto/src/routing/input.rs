@@ -8,6 +8,7 @@ use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::OriginIndex;
 use super::selection::PathChange;
 use super::{Router, RoutingEvent};
+use crate::budget::{Work, WorkBudget};
 use crate::wire::{Reader, WireError};
 use crate::{CloseCode, CloseReason, OriginId, SessionId, Timestamp};
 
@@ -24,12 +25,15 @@ impl Router {
         now: Timestamp,
         session: SessionId,
         body: &[u8],
+        budget: &mut WorkBudget,
     ) -> Result<(), CloseReason> {
         let Some(neighbour) = self.neighbours.find(session) else { return Ok(()) };
         let (mut reader, mut defined_hops, mut result) = (Reader::new(body), Vec::new(), Ok(()));
         while result.is_ok() && !reader.is_empty() {
             result = self.handle_entry(now, neighbour, &mut reader, &mut defined_hops);
+            budget.spend(Work::Visit, 1);
         }
+        budget.spend(Work::Read, std::mem::take(&mut self.neighbours.visit_count));
         defined_hops.into_iter().for_each(|hops| self.hop_table.release(hops.id));
         self.update_synced_neighbours();
         result

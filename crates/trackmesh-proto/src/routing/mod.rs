@@ -2,7 +2,7 @@
 //!
 //! A path enters in `input`, is stored in its `neighbour`, competes in `selection`, is queued by
 //! `advertisement` and leaves through `output`. `upstream` moves interest after the selection.
-//! Claims are derived in `cover`, stored in `claims` and replicated by `replication`.
+//! `work` slices the changes that affect many origins. Claims are derived in `local_claims`, stored in `claims` and replicated by `replication`.
 
 mod advertisement;
 mod claims;
@@ -23,6 +23,7 @@ mod selection;
 #[cfg(test)]
 mod tests;
 mod upstream;
+mod work;
 
 pub(crate) use self::local_claims::compute_exact_claim;
 pub(crate) use self::upstream::FORGET_DELAY;
@@ -36,11 +37,12 @@ use self::id_conflict::IdConflictDetector;
 use self::local_claims::LocalClaims;
 use self::lost_claims::LostClaims;
 use self::metrics::Counters;
-use self::neighbour::Neighbour;
+use self::neighbour::{Flag, Neighbour};
 use self::neighbour_table::{NeighbourIndex, NeighbourTable};
 use self::origin::{OriginIndex, OriginTable};
 use self::replication::ClaimPacer;
 use self::upstream::UpstreamState;
+use self::work::StaleOrigins;
 use crate::status::OriginStatus;
 use crate::{OriginId, Path, Prefix, PrefixSet, RelayConfig, RelayId, SessionId, Timers, Timestamp};
 
@@ -73,8 +75,8 @@ pub enum RoutingEvent {
 
 /// One relay's routing state.
 ///
-/// After any call that takes `now`, drain [`Self::poll_event`] and [`Self::poll_writable`], and
-/// read [`Self::poll_timeout`]. A call that names a session that is not a neighbour does nothing.
+/// After any change, call [`Self::run_step`] while the work budget lasts, drain [`Self::poll_event`] and
+/// [`Self::poll_writable`], and read [`Self::poll_timeout`]. A call that names a session that is not a neighbour does nothing.
 pub struct Router {
     id: RelayId,
     tag: HopTag,
@@ -85,6 +87,9 @@ pub struct Router {
     origins: OriginTable,
     /// The remote origins that have a next hop.
     reachable_origins: BTreeSet<OriginId>,
+    stale_origins: StaleOrigins,
+    /// The time of the last [`Self::handle_timeout`]. After a pause, its owner has dated the outages by then (L2).
+    timeout_time: Timestamp,
     hop_table: HopTable,
     local_claims: LocalClaims,
     claim_index: ClaimIndex,
@@ -114,6 +119,8 @@ impl Router {
             neighbours: NeighbourTable::default(),
             origins: OriginTable::new(origin, config.id.clone()),
             reachable_origins: BTreeSet::new(),
+            stale_origins: StaleOrigins::default(),
+            timeout_time: Timestamp::ZERO,
             hop_table: HopTable::default(),
             local_claims: LocalClaims::new(),
             claim_index: ClaimIndex::default(),
@@ -128,19 +135,19 @@ impl Router {
     }
 
     /// Applies `transit_cost` and `timers`. Running timers keep their deadlines.
-    pub fn update_config(&mut self, now: Timestamp, config: &RelayConfig) {
+    pub fn update_config(&mut self, _now: Timestamp, config: &RelayConfig) {
         self.timers = config.timers.clone();
         if self.transit_cost != config.transit_cost {
             self.transit_cost = config.transit_cost;
-            self.advertise_transit_paths(now);
+            self.invalidate_transit_paths();
         }
     }
 
     /// Starts advertising paths to other origins (L3).
-    pub fn enable_transit(&mut self, now: Timestamp) {
+    pub fn enable_transit(&mut self, _now: Timestamp) {
         if !self.is_transit_enabled {
             self.is_transit_enabled = true;
-            self.advertise_transit_paths(now);
+            self.invalidate_transit_paths();
         }
     }
 
@@ -154,25 +161,20 @@ impl Router {
         link_cost: u32,
     ) {
         let neighbour = self.neighbours.insert(Neighbour::new(now, session, id, origin, link_cost));
+        // `output` skips those that have no path for it.
         for origin in self.origins.list_indexes() {
-            self.reconcile_advertisement(now, origin, neighbour);
+            self.neighbours[neighbour].push_queue(origin, Flag::PathDue);
         }
         self.neighbours.queue_table_end(neighbour);
         self.check_neighbour_id(now, neighbour);
     }
 
     /// Discards the neighbour's paths. No upstream names `session` afterwards.
-    pub fn remove_neighbour(&mut self, now: Timestamp, session: SessionId) {
+    pub fn remove_neighbour(&mut self, _now: Timestamp, session: SessionId) {
         let Some(neighbour) = self.neighbours.find(session) else { return };
-        self.set_neighbour_usable(now, session, false);
-        for origin in self.origins.list_indexes() {
-            if self.origins[origin].upstream == UpstreamState::Neighbour(neighbour) {
-                self.set_upstream(origin, UpstreamState::Pending);
-            }
-        }
-        for (_, path) in self.neighbours.remove(neighbour).iter_paths() {
-            self.hop_table.release(path.hops);
-        }
+        self.neighbours.close(neighbour);
+        self.invalidate_neighbour(neighbour);
+        self.stale_origins.push_closed_neighbour(neighbour);
     }
 
     /// Excludes the neighbour's paths from selection, or includes them again (L1).
@@ -187,11 +189,7 @@ impl Router {
             self.neighbours[neighbour].has_stalled = true;
             self.check_neighbour_id(now, neighbour);
         }
-        self.reselect_paths_of(now, neighbour, !is_usable);
-        for origin in self.origins.list_indexes() {
-            self.update_claims_request(origin, neighbour);
-        }
-        self.update_synced_neighbours();
+        self.invalidate_neighbour(neighbour);
     }
 
     /// Records that the previous session with the neighbour of the new `session` has timed out (R7).
@@ -202,11 +200,11 @@ impl Router {
     }
 
     /// Changes the cost of the link. A `link_cost` of 0 counts as 1 (R1).
-    pub fn set_link_cost(&mut self, now: Timestamp, session: SessionId, link_cost: u32) {
+    pub fn set_link_cost(&mut self, _now: Timestamp, session: SessionId, link_cost: u32) {
         let Some(neighbour) = self.neighbours.find(session) else { return };
         let previous_cost = std::mem::replace(&mut self.neighbours[neighbour].link_cost, link_cost);
         if previous_cost != link_cost {
-            self.reselect_paths_of(now, neighbour, link_cost > previous_cost);
+            self.invalidate_neighbour(neighbour);
         }
     }
 
@@ -226,11 +224,9 @@ impl Router {
         self.local_claims.remove_track(now, path);
     }
 
-    /// Processes every timer whose deadline is at or before `now`.
+    /// Processes the expired timers, and leaves those of origins to [`Self::run_step`].
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        while let Some((origin, timer)) = self.origins.pop_expired_timer(now) {
-            self.handle_origin_timer(now, origin, timer);
-        }
+        self.timeout_time = now;
         if let Some(change) = self.local_claims.handle_timeout(now) {
             self.change_local_claims(now, change);
         }
@@ -242,6 +238,9 @@ impl Router {
 
     /// Returns the deadline for [`Self::handle_timeout`], or [`Timestamp::MAX`] if there is none.
     pub fn poll_timeout(&self) -> Timestamp {
+        if self.has_stale_origins() {
+            return Timestamp::ZERO;
+        }
         self.origins
             .get_next_deadline()
             .min(self.neighbours.get_batch_deadline())
@@ -262,6 +261,9 @@ impl Router {
     pub fn get_upstream(&self, origin: OriginId) -> Upstream {
         match self.origins.find(origin).map(|origin| self.origins[origin].upstream) {
             Some(UpstreamState::Local) => Upstream::Local,
+            Some(UpstreamState::Neighbour(neighbour)) if self.neighbours[neighbour].is_closed => {
+                Upstream::Pending
+            }
             Some(UpstreamState::Neighbour(neighbour)) => Upstream::Session(self.get_session(neighbour)),
             Some(UpstreamState::Pending) => Upstream::Pending,
             Some(UpstreamState::Unreachable) | None => Upstream::Unreachable,
@@ -318,6 +320,11 @@ impl Router {
         origins.sort_unstable();
         origins.dedup();
         origins
+    }
+
+    /// Returns whether [`Self::find_origins`] has any origin but `origin`.
+    pub fn has_other_origin(&self, prefix: &Prefix, origin: OriginId) -> bool {
+        self.claim_index.find_overlapping(prefix).any(|index| self.origins[index].id != origin)
     }
 
     /// Returns a snapshot of a known origin.

@@ -53,6 +53,8 @@ pub struct Neighbour {
     pub tag: HopTag,
     pub link_cost: u32,
     pub is_usable: bool,
+    /// Its session has closed, and stale origins may still refer to it.
+    pub is_closed: bool,
     pub usable_since: Timestamp,
     /// Whether the same process has been unusable before.
     pub has_stalled: bool,
@@ -81,6 +83,7 @@ impl Neighbour {
             origin,
             link_cost,
             is_usable: true,
+            is_closed: false,
             usable_since: now,
             has_stalled: false,
             has_received_table: false,
@@ -104,8 +107,9 @@ impl Neighbour {
         get_or_extend(&mut self.rows, origin).path = path;
     }
 
-    pub fn iter_paths(&self) -> impl Iterator<Item = (OriginIndex, ReceivedPath)> {
-        self.rows.iter().enumerate().filter_map(|(key, row)| Some((OriginIndex::from_key(key), row.path?)))
+    /// Iterates over the origins for which it may have state. Some may have been forgotten.
+    pub fn iter_origins(&self) -> impl Iterator<Item = OriginIndex> {
+        (0..self.rows.len()).map(OriginIndex::from_key)
     }
 
     /// Returns the cost of `path` together with the link to this neighbour (R1).

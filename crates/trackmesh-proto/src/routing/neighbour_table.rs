@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use super::neighbour::{Flag, Neighbour};
+use super::neighbour::{Flag, Neighbour, ReceivedPath};
 use super::origin::OriginIndex;
 use crate::{SessionId, Timestamp};
 
@@ -47,11 +47,14 @@ pub struct NeighbourTable {
     batch_deadline: Option<Timestamp>,
     /// Neighbours whose initial table, or a claim that it refers to, has not arrived (L3).
     unsynced: Vec<NeighbourIndex>,
+    closed: Vec<NeighbourIndex>,
+    /// The neighbours that broadcasts have visited, and that no work budget has been charged for.
+    pub visit_count: usize,
 }
 
 impl NeighbourTable {
     pub fn len(&self) -> usize {
-        self.neighbours.len()
+        self.indexes.len()
     }
 
     pub fn find(&self, session: SessionId) -> Option<NeighbourIndex> {
@@ -70,12 +73,28 @@ impl NeighbourTable {
         index
     }
 
-    pub fn remove(&mut self, index: NeighbourIndex) -> Neighbour {
-        let neighbour = self.neighbours.remove(index.to_key());
-        self.indexes.remove(&neighbour.session);
+    /// Excludes the neighbour from selection and output. Its index stays valid until [`Self::remove`].
+    pub fn close(&mut self, index: NeighbourIndex) {
+        (self[index].is_usable, self[index].is_closed) = (false, true);
+        self.indexes.remove(&self.neighbours[index.to_key()].session);
         self.writable.retain(|other| *other != index);
         self.unsynced.retain(|other| *other != index);
-        neighbour
+        self.closed.push(index);
+    }
+
+    /// Removes the paths of closed neighbours to `origin`.
+    pub fn take_closed_paths(&mut self, origin: OriginIndex) -> impl Iterator<Item = ReceivedPath> {
+        let neighbours = &mut self.neighbours;
+        self.closed.iter().filter_map(move |index| {
+            let neighbour = &mut neighbours[index.to_key()];
+            neighbour.get_path(origin).inspect(|_| neighbour.set_path(origin, None))
+        })
+    }
+
+    /// Removes a closed neighbour that has no path left.
+    pub fn remove(&mut self, index: NeighbourIndex) {
+        self.neighbours.remove(index.to_key());
+        self.closed.retain(|other| *other != index);
     }
 
     pub fn clear_origin(&mut self, origin: OriginIndex) {
@@ -126,6 +145,7 @@ impl NeighbourTable {
         is_recipient: impl Fn(NeighbourIndex, &Neighbour) -> bool,
     ) {
         let key_count = self.neighbours.iter().next_back().map_or(0, |(key, _)| key + 1);
+        self.visit_count += key_count;
         for key in 0..key_count {
             let index = NeighbourIndex::from_key(key);
             if self.neighbours.get(key).is_some_and(|neighbour| is_recipient(index, neighbour)) {
@@ -146,7 +166,7 @@ impl NeighbourTable {
     }
 
     pub fn mark_writable(&mut self, index: NeighbourIndex) {
-        if !std::mem::replace(&mut self[index].is_writable, true) {
+        if !self[index].is_closed && !std::mem::replace(&mut self[index].is_writable, true) {
             self.writable.push_back(index);
         }
     }

@@ -131,6 +131,10 @@ impl OriginTable {
         self.indexes.get(&id).copied()
     }
 
+    pub fn get(&self, index: OriginIndex) -> Option<&Origin> {
+        self.origins.get(index.to_key())
+    }
+
     pub fn list_indexes(&self) -> Vec<OriginIndex> {
         self.origins.iter().map(|(key, _)| OriginIndex::from_key(key)).collect()
     }

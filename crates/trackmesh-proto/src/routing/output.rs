@@ -18,6 +18,8 @@ use crate::{Prefix, SessionId, Timestamp};
 const MAX_FIXED_ENTRY_BYTES: usize = 512;
 const _: () = assert!(MAX_FIXED_ENTRY_BYTES + MAX_CLAIM_BYTES <= MAX_MESSAGE_BYTES);
 
+/// The receiver applies a message at once, so this bounds its call.
+const MAX_MESSAGE_ORIGINS: usize = 64;
 /// The default cost. A costlier link may be so long that a request would delay a new track.
 const MAX_SHORT_LINK_COST: u32 = 10;
 
@@ -41,6 +43,7 @@ impl Router {
         if let Some(nonce) = self.neighbours[neighbour].due_pong.take() {
             Entry::Pong { nonce }.encode(body);
         }
+        let mut origin_count = 0;
         loop {
             if self.neighbours[neighbour].initial_origin_count.take_if(|count| *count == 0).is_some() {
                 Entry::TableEnd.encode(body);
@@ -48,9 +51,15 @@ impl Router {
             let Some(origin) = self.neighbours[neighbour].peek_queue() else { break };
             let cost = self.get_advertisement(origin).get_cost_for(neighbour, &self.neighbours[neighbour]);
             let are_claims_due = cost.is_some() && self.are_claims_due(now, origin, neighbour);
-            let claim_bytes =
-                if are_claims_due { count_claim_bytes(self.get_unnamed_claims(origin, neighbour)) } else { 0 };
-            if body.len() - start + MAX_FIXED_ENTRY_BYTES + claim_bytes > MAX_MESSAGE_BYTES {
+            let claim_bytes = if are_claims_due {
+                count_claim_bytes(self.get_unnamed_claims(origin, neighbour))
+            } else {
+                0
+            };
+            let entry_start = body.len();
+            if origin_count == MAX_MESSAGE_ORIGINS
+                || entry_start - start + MAX_FIXED_ENTRY_BYTES + claim_bytes > MAX_MESSAGE_BYTES
+            {
                 break;
             }
             self.encode_advertisement(origin, neighbour, cost, are_claims_due, &mut hops_indexes, body);
@@ -61,6 +70,7 @@ impl Router {
             self.neighbours[neighbour].replace_flag(origin, Flag::ClaimsDue, false);
             self.neighbours[neighbour].replace_flag(origin, Flag::AwaitsClaims, false);
             self.neighbours[neighbour].pop_queue();
+            origin_count += usize::from(body.len() > entry_start);
         }
         let byte_count = body.len() - start;
         self.counters.add(Counter::RoutingBytesSent, byte_count as u64);
@@ -119,7 +129,8 @@ impl Router {
             return;
         };
         let version = state.claims.get_version();
-        let is_version_due = !are_claims_due && self.neighbours[neighbour].get_claims_version(origin) < version;
+        let is_version_due =
+            !are_claims_due && self.neighbours[neighbour].get_claims_version(origin) < version;
         if is_path_due || !was_advertised || is_version_due {
             let hops_index = self.encode_hops(origin, hops_indexes, body);
             // A version would make the receiver request the claims that follow.
@@ -134,7 +145,13 @@ impl Router {
         }
     }
 
-    fn encode_claims(&mut self, now: Timestamp, origin: OriginIndex, neighbour: NeighbourIndex, body: &mut Vec<u8>) {
+    fn encode_claims(
+        &mut self,
+        now: Timestamp,
+        origin: OriginIndex,
+        neighbour: NeighbourIndex,
+        body: &mut Vec<u8>,
+    ) {
         let (state, prefixes) = (&self.origins[origin], self.get_unnamed_claims(origin, neighbour));
         let mut encoded_prefixes = Vec::with_capacity(count_claim_bytes(prefixes));
         prefixes.iter().for_each(|prefix| encoded_prefixes.write_text(prefix.as_str()));
@@ -149,7 +166,7 @@ impl Router {
         Entry::Claims { origin: state.id, suffix }.encode(body);
         neighbour.raise_claims_version(origin, state.claims.get_version());
         if origin != OriginIndex::LOCAL && !neighbour.has_flag(origin, Flag::AwaitsClaims) {
-            neighbour.push_allowance.spend(now, body.len() - start);
+            neighbour.push_allowance.spend(now, origin, body.len() - start);
         }
         self.counters.increment(Counter::ClaimUpdatesSent);
     }

@@ -7,7 +7,7 @@ use super::claims::{MAX_CLAIM_BYTES, MAX_CLAIMS, MAX_TOTAL_CLAIMS, count_claim_b
 use super::local_claims::ClaimChange;
 use super::message::ClaimSuffix;
 use super::metrics::Counter;
-use super::neighbour::{Flag, Neighbour};
+use super::neighbour::Flag;
 use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::OriginIndex;
 use super::{Router, RoutingEvent};
@@ -28,6 +28,8 @@ const MAX_PUSH_DEBT: Duration = Duration::from_secs(1);
 pub struct PushAllowance {
     /// When the bucket is full again.
     refill_time: Timestamp,
+    /// Further changes of the same origin are no flood, and are free.
+    last_origin: Option<OriginIndex>,
 }
 
 impl PushAllowance {
@@ -35,9 +37,11 @@ impl PushAllowance {
         self.refill_time < now + MAX_PUSH_DEBT
     }
 
-    pub fn spend(&mut self, now: Timestamp, byte_count: usize) {
-        let refill_time = self.refill_time.max(now) + PUSH_TIME_PER_BYTE * byte_count as u32;
-        self.refill_time = refill_time.min(now + MAX_PUSH_DEBT * 2);
+    pub fn spend(&mut self, now: Timestamp, origin: OriginIndex, byte_count: usize) {
+        if self.last_origin.replace(origin).is_some_and(|last_origin| last_origin != origin) {
+            let refill_time = self.refill_time.max(now) + PUSH_TIME_PER_BYTE * byte_count as u32;
+            self.refill_time = refill_time.min(now + MAX_PUSH_DEBT * 2);
+        }
     }
 }
 
@@ -133,25 +137,39 @@ impl Router {
     /// Keeps one request outstanding while a usable neighbour has newer claims. Call it when the
     /// stored claims change, or the version or usability of `neighbour`.
     pub(super) fn update_claims_request(&mut self, origin: OriginIndex, neighbour: NeighbourIndex) {
-        let state = &mut self.origins[origin];
-        let version = state.claims.get_version();
-        let is_ahead =
-            |neighbour: &Neighbour| neighbour.is_usable && neighbour.get_claims_version(origin) > version;
-        state.claims_source = match state.claims_source {
-            None => is_ahead(&self.neighbours[neighbour]).then_some(neighbour),
-            Some(source) if is_ahead(&self.neighbours[source]) => return,
+        let source = match self.origins[origin].claims_source {
+            None => self.has_newer_claims(origin, neighbour).then_some(neighbour),
+            Some(source) if self.has_newer_claims(origin, source) => return,
             Some(_) => {
                 self.claims_request_count -= 1;
-                let source = self.neighbours.iter().find(|(_, other)| is_ahead(other));
-                source
-                    .map(|(index, _)| index)
+                self.find_claims_source(origin)
                     .inspect(|_| self.counters.increment(Counter::ClaimRequestRetries))
             }
         };
-        if let Some(source) = state.claims_source {
+        self.origins[origin].claims_source = source;
+        if let Some(source) = source {
             self.claims_request_count += 1;
             self.neighbours.queue_output(source, origin, Flag::ClaimsRequestDue, Urgency::Immediate);
         }
+    }
+
+    /// As [`Self::update_claims_request`], after a change of any neighbours.
+    pub(super) fn reselect_claims_source(&mut self, origin: OriginIndex) {
+        if let Some(neighbour) =
+            self.origins[origin].claims_source.or_else(|| self.find_claims_source(origin))
+        {
+            self.update_claims_request(origin, neighbour);
+        }
+    }
+
+    fn find_claims_source(&self, origin: OriginIndex) -> Option<NeighbourIndex> {
+        self.neighbours.iter().map(|(index, _)| index).find(|index| self.has_newer_claims(origin, *index))
+    }
+
+    fn has_newer_claims(&self, origin: OriginIndex, index: NeighbourIndex) -> bool {
+        let neighbour = &self.neighbours[index];
+        neighbour.is_usable
+            && neighbour.get_claims_version(origin) > self.origins[origin].claims.get_version()
     }
 
     /// L3: an initial table counts once no claims are outstanding.

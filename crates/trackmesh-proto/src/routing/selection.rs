@@ -46,21 +46,14 @@ impl Origin {
 }
 
 impl Router {
-    /// Selects again for every origin to which `neighbour` has a path.
-    pub(super) fn reselect_paths_of(&mut self, now: Timestamp, neighbour: NeighbourIndex, is_worse: bool) {
-        let origins: Vec<_> = self.neighbours[neighbour].iter_paths().map(|(origin, _)| origin).collect();
-        for origin in origins {
-            self.select_path(now, origin, Some(PathChange { neighbour, is_worse, has_new_hops: false }));
-        }
-    }
-
     /// Selects the path to a remote origin, and updates everything that depends on it.
     pub(super) fn select_path(&mut self, now: Timestamp, origin: OriginIndex, change: Option<PathChange>) {
-        // A hold ignores the cheaper paths, so `change` does not suffice to rank them.
-        let candidates = match self.origins[origin].held_until {
-            Some(_) => self.list_all_candidates(origin),
-            None => self.list_candidates(origin, change),
-        };
+        // A hold ignores the cheaper paths, and a stale origin has other changes, so `change` does not suffice to rank them.
+        let candidates =
+            match self.origins[origin].held_until.is_some() || self.stale_origins.contains(origin) {
+                true => self.list_all_candidates(origin),
+                false => self.list_candidates(origin, change),
+            };
         let (feasible, mut infeasible): (_, Candidates) =
             candidates.into_iter().partition(|candidate| candidate.is_feasible);
         let mut ecmp_set = self.build_ecmp_set(origin, feasible);

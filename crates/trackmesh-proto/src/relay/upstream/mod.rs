@@ -8,7 +8,7 @@ use crate::InterestClass;
 use crate::OriginId;
 use crate::budget::Work;
 use crate::scope::ClassSet;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub(super) struct UpstreamSelector {
     next_hops: HashMap<OriginId, Upstream>,
     /// An origin without an entry is unreachable.
     upstreams: HashMap<Scope, Upstream>,
+    /// The closed sessions that `next_hops` and `upstreams` may name, until the router has updated every origin.
+    closed_sessions: BTreeSet<SessionId>,
     interests: SlotTable<SessionInterest>,
     handovers: BTreeMap<Scope, Handover>,
     previous: BTreeMap<(Scope, Slot), PreviousUpstream>,
@@ -70,6 +72,7 @@ impl UpstreamSelector {
             next_hops: HashMap::from_iter([(local_origin, Upstream::Local)]),
             classes: ClassSet::default(),
             upstreams,
+            closed_sessions: BTreeSet::new(),
             interests,
             handovers,
             previous,
@@ -79,7 +82,24 @@ impl UpstreamSelector {
 
     #[inline]
     pub fn get_upstream(&self, scope: Scope) -> Upstream {
+        match self.get_stored_upstream(scope) {
+            Upstream::Session(session) if self.closed_sessions.contains(&session) => Upstream::Pending,
+            upstream => upstream,
+        }
+    }
+
+    #[inline]
+    fn get_stored_upstream(&self, scope: Scope) -> Upstream {
         self.upstreams.get(&scope).copied().unwrap_or(Upstream::Unreachable)
+    }
+
+    /// Makes the scopes whose upstream is `session` pending, until [`Self::set_upstream`] has moved them.
+    pub fn insert_closed_session(&mut self, session: SessionId) {
+        self.closed_sessions.insert(session);
+    }
+
+    pub fn clear_closed_sessions(&mut self) {
+        self.closed_sessions.clear();
     }
 
     pub fn get_slot(&self, scope: Scope) -> Option<Slot> {
@@ -121,7 +141,9 @@ impl UpstreamSelector {
         let is_new = self.classes.insert(class);
         for (origin, upstream) in self.next_hops.iter().take_while(|_| is_new) {
             self.upstreams.insert(Scope::new(*origin, class), *upstream);
-            if let Upstream::Session(session) = *upstream {
+            if let Upstream::Session(session) = *upstream
+                && !self.closed_sessions.contains(&session)
+            {
                 self.interests[session.into()].set_mode(Scope::new(*origin, class), Some(Mode::Current));
             }
         }
@@ -218,7 +240,7 @@ impl UpstreamSelector {
             return;
         }
         self.handovers.remove(&scope);
-        if self.get_upstream(scope) == upstream {
+        if self.get_stored_upstream(scope) == upstream {
             return;
         }
         if let Some(slot) = self.get_slot(scope) {

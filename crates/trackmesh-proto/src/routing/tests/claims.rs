@@ -120,7 +120,8 @@ fn sustained_claim_changes_are_batched() {
 #[test]
 fn flood_of_claims_reaches_a_relay_from_one_of_its_hubs() {
     let (hubs, edge) = (1..=8, 9);
-    let mut network = Network::with_links(&Vec::from_iter(hubs.flat_map(|hub| [(0, hub, 10), (hub, edge, 10)])));
+    let mut network =
+        Network::with_links(&Vec::from_iter(hubs.flat_map(|hub| [(0, hub, 10), (hub, edge, 10)])));
     let origins = Vec::from_iter((0..200).map(|index| network.add_node(&format!("origin-{index}"))));
     origins.iter().for_each(|origin| _ = network.add_link(*origin, 0, 10, from_millis(1)));
     network.run_for(from_millis(10));

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{from_millis, get_metric, parse_path};
+use crate::budget::{Work, WorkBudget};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::routing::{Router, RoutingEvent, Upstream};
 use crate::{OriginId, RelayConfig, SessionId, Timestamp};
@@ -14,6 +15,7 @@ pub struct Node {
     pub config: RelayConfig,
     pub origin: OriginId,
     pub is_alive: bool,
+    next_step_at: Timestamp,
     pub events: Vec<RoutingEvent>,
     /// Each result of `get_upstream` after an `UpstreamChanged` event.
     pub upstream_history: Vec<(Timestamp, OriginId, Upstream)>,
@@ -48,6 +50,8 @@ pub struct Network {
     pub now: Timestamp,
     pub nodes: Vec<Node>,
     pub links: Vec<Link>,
+    /// Limits the router's steps after each call. Its next steps then follow after 1 ms.
+    pub max_step_count: Option<usize>,
     deliveries: BTreeMap<(Timestamp, u64), Delivery>,
     delivery_count: u64,
 }
@@ -76,7 +80,15 @@ impl Network {
         let origin = OriginId(fastrand::Rng::with_seed(self.nodes.len() as u64).u64(1..=OriginId::MAX.0));
         let router = Router::new(self.now, &config, origin);
         let (events, upstream_history) = Default::default();
-        self.nodes.push(Node { router, config, origin, is_alive: true, events, upstream_history });
+        self.nodes.push(Node {
+            router,
+            config,
+            origin,
+            is_alive: true,
+            next_step_at: self.now,
+            events,
+            upstream_history,
+        });
         self.nodes.len() - 1
     }
 
@@ -176,6 +188,9 @@ impl Network {
             return;
         }
         update(&mut node.router, self.now);
+        let mut budget = WorkBudget::with_steps(Work::Visit, self.max_step_count.unwrap_or(1 << 30));
+        while budget.has_capacity() && node.router.run_step(self.now, &mut budget) {}
+        node.next_step_at = self.now + from_millis((!budget.has_capacity()).into());
         while let Some(event) = node.router.poll_event() {
             if let RoutingEvent::UpstreamChanged { origin } = event {
                 node.upstream_history.push((self.now, origin, node.router.get_upstream(origin)));
@@ -202,7 +217,9 @@ impl Network {
         let end = self.now + duration;
         loop {
             let live_nodes = self.nodes.iter().enumerate().filter(|(_, node)| node.is_alive);
-            let timer = live_nodes.map(|(index, node)| (node.router.poll_timeout(), index)).min();
+            let timer = live_nodes
+                .map(|(index, node)| (node.router.poll_timeout().max(node.next_step_at), index))
+                .min();
             let (timer_deadline, timer_node) = timer.unwrap_or((Timestamp::MAX, 0));
             let delivery =
                 self.deliveries.first_entry().filter(|entry| entry.key().0 <= timer_deadline.min(end));
@@ -210,7 +227,9 @@ impl Network {
                 self.now = entry.key().0;
                 let Delivery { node, session, body } = entry.remove();
                 self.update_router(node, |router, now| match body {
-                    Some(body) => router.handle_message(now, session, &body).unwrap(),
+                    Some(body) => {
+                        router.handle_message(now, session, &body, &mut WorkBudget::default()).unwrap()
+                    }
                     None => router.remove_neighbour(now, session),
                 });
                 self.assert_loop_free(node);

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::from_millis;
 use super::network::Network;
+use super::{from_millis, get_metric};
 use crate::SessionId;
 use crate::routing::neighbour_table::BATCH_DELAY;
 use crate::routing::{Router, Upstream};
@@ -135,7 +135,8 @@ fn cost_decreases_share_one_message_and_an_increase_is_sent_at_once() {
 
 #[test]
 fn change_of_an_omitted_hop_is_not_advertised() {
-    let mut network = Network::with_links(&[(0, 1, 1), (0, 2, 1), (1, 3, 1), (2, 3, 1), (3, 4, 1), (4, 5, 1), (5, 6, 1)]);
+    let mut network =
+        Network::with_links(&[(0, 1, 1), (0, 2, 1), (1, 3, 1), (2, 3, 1), (3, 4, 1), (4, 5, 1), (5, 6, 1)]);
     network.add_track(0, "/track");
     network.run_for(from_millis(5_000));
     let Upstream::Session(session) = network.get_upstream(3, 0) else { panic!("node 3 has no upstream") };

@@ -28,6 +28,7 @@ impl Run {
         let network = Network::with_ids((0..node_count).map(|index| format!("r{index}")), &[]);
         let mut run =
             Self { max_link_cost: rng.choice([1, 3, 100]).unwrap(), rng, network, tracks: Vec::new() };
+        run.network.max_step_count = (seed % 2 == 1).then_some(1);
         for _ in 0..node_count * run.rng.usize(1..4) {
             let node = run.choose_node();
             run.add_link(node);

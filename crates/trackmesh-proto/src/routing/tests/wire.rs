@@ -1,6 +1,7 @@
 //! Byte fixtures, and one router that receives crafted messages.
 
 use super::{from_millis, get_metric, parse_path};
+use crate::budget::WorkBudget;
 use crate::routing::claims::MAX_CLAIMS;
 use crate::routing::hops::{HopList, HopTag};
 use crate::routing::message::{ClaimSuffix, Entry};
@@ -25,6 +26,11 @@ fn build_router() -> Router {
     router
 }
 
+fn run_timeout(router: &mut Router, now: Timestamp) {
+    router.handle_timeout(now);
+    while router.run_step(now, &mut WorkBudget::default()) {}
+}
+
 fn encode_entries(entries: &[Entry<'_>]) -> Vec<u8> {
     let mut body = Vec::new();
     entries.iter().for_each(|entry| entry.encode(&mut body));
@@ -32,7 +38,9 @@ fn encode_entries(entries: &[Entry<'_>]) -> Vec<u8> {
 }
 
 fn send_entries(router: &mut Router, entries: &[Entry<'_>]) -> Result<(), CloseCode> {
-    router.handle_message(Timestamp::ZERO, SESSION, &encode_entries(entries)).map_err(|reason| reason.code)
+    router
+        .handle_message(Timestamp::ZERO, SESSION, &encode_entries(entries), &mut WorkBudget::default())
+        .map_err(|reason| reason.code)
 }
 
 fn build_path(origin: OriginId, tags: &[HopTag]) -> [Entry<'static>; 2] {
@@ -103,7 +111,8 @@ fn path_through_the_receiver_withdraws_the_previous_path() {
     let looping_path = build_path(ORIGIN, &[HopTag(1), router.tag]);
     assert_eq!(send_entries(&mut router, &looping_path), Ok(()));
     assert_eq!(router.get_origin_status(ORIGIN).unwrap().cost, None);
-    router.handle_timeout(router.poll_timeout());
+    let deadline = router.poll_timeout();
+    run_timeout(&mut router, deadline);
     assert_eq!(router.get_upstream(ORIGIN), Upstream::Unreachable);
 }
 
@@ -176,16 +185,16 @@ fn arbitrary_input_causes_no_panic_and_leaves_no_state() {
             if let Some(byte) = body.get_mut(rng.usize(..200)) {
                 *byte = rng.u8(..);
             }
-            if router.handle_message(now, session, &body).is_err() {
+            if router.handle_message(now, session, &body, &mut WorkBudget::default()).is_err() {
                 router.remove_neighbour(now, session);
                 add_neighbour(&mut router, now, session);
             }
             router.encode_message(now, SessionId(rng.u64(..3)), &mut body);
             now = now + from_millis(rng.choice([0, 0, 10, 30_000]).unwrap());
-            router.handle_timeout(now);
+            run_timeout(&mut router, now);
         }
         (0..3).for_each(|session| router.remove_neighbour(now, SessionId(session)));
-        (1..4).for_each(|minutes| router.handle_timeout(now + from_millis(60_000 * minutes)));
+        (1..4).for_each(|minutes| run_timeout(&mut router, now + from_millis(60_000 * minutes)));
         let gauges =
             ["origins", "claims", "claim_requests", "hop_lists"].map(|name| get_metric(&router, name));
         assert_eq!(gauges, [1, 1, 0, 0], "seed {seed}");
