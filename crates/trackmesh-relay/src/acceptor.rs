@@ -90,7 +90,7 @@ async fn open_session(
     };
     let Some((connection, identity)) = transport else { return Ok(None) };
     let mut session =
-        Session::open(&relay, connection, identity, SessionOptions::default(), address.to_string());
+        Session::open(&relay, connection, identity, SessionOptions::default(), address.to_string()).await;
     tokio::select! {
         biased;
         () = session.wait_for_hello() => {}

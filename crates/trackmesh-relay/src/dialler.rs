@@ -63,7 +63,7 @@ impl Dialler {
             };
             match event {
                 DialEvent::Connected { target, stream: (connection, identity), .. } => {
-                    let mut session = self.open_session(connection, identity);
+                    let mut session = self.open_session(connection, identity).await;
                     self.relay.outages.record_connection(&address, session.get_id().0);
                     session.wait_for_hello().await;
                     if let Some(peer) = self.relay.neighbours.borrow().get(&session.get_id()) {
@@ -113,12 +113,12 @@ impl Dialler {
         }
     }
 
-    fn open_session(&mut self, connection: Connection, identity: PeerIdentity) -> Session {
+    async fn open_session(&mut self, connection: Connection, identity: PeerIdentity) -> Session {
         let PeerConfig { address: RemoteAddress(address), cost, max_lag } =
             self.peer.borrow_and_update().clone();
         let link_cost = cost.map(NonZeroU32::get);
         let options = SessionOptions { is_dialler: true, link_cost, max_lag, ..Default::default() };
-        Session::open(&self.relay, connection, identity, options, address)
+        Session::open(&self.relay, connection, identity, options, address).await
     }
 
     /// Waits until `session` closes, and closes it if the peer is removed.

@@ -28,7 +28,7 @@ pub(crate) struct Session {
 
 impl Session {
     /// Passes `connection` to the I/O threads. `address` names it in the log.
-    pub fn open(
+    pub async fn open(
         relay: &Arc<Relay>,
         connection: Connection,
         identity: PeerIdentity,
@@ -36,8 +36,8 @@ impl Session {
         address: String,
     ) -> Self {
         let options = SessionOptions { credential: identity.credential.clone(), ..options };
-        let open = relay.driver.open_session(connection, options);
         let connection_guard = relay.open_connections.subscribe();
+        let open = relay.driver.open_session(connection, options).await;
         Self { relay: relay.clone(), open, address, identity, peer_kind: None, connection_guard }
     }
 

@@ -1,32 +1,36 @@
-//! The protocol thread: it polls the sockets and runs the state machine, whose memory therefore
-//! stays in one core's cache.
+//! The main thread's handle of the protocol thread.
 
 use std::io;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Registry, Token, Waker};
+use crossbeam_queue::SegQueue;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
-use trackmesh_proto::{CloseReason, Endpoint, RelayCore, RelayId, SessionOptions, Timestamp};
-use trackmesh_transport::{read_clock, report_cpu_shortage};
+use tokio::sync::{mpsc, oneshot};
+use trackmesh_proto::{CloseCode, CloseReason, Endpoint, RelayCore, RelayId, SessionOptions, Timestamp};
+use trackmesh_transport::{Connection, read_clock};
 
-use super::pool::TransferPool;
-use super::scheduler::{Job, Scheduler};
-use super::{Connection, OpenSession};
+use super::OpenSession;
+use super::poller::Notifier;
+use super::protocol_thread::ProtocolThread;
+use super::scheduler::Scheduler;
+use super::shard::Shard;
 
-const WAKER_TOKEN: Token = Token(usize::MAX);
-const MAX_EVENTS: usize = 1024;
+/// Far more than one protocol thread can keep busy.
+const MAX_WORKERS: usize = 256;
+/// Bounds the share of a round that new sessions take from running ones.
+const OPENS_PER_ROUND: usize = 16;
+
+type OpenRequest = (Connection, SessionOptions, oneshot::Sender<OpenSession>);
 
 /// A [`RelayCore`] and the threads that drive it.
 pub(crate) struct IoDriver {
     /// An eventually fair mutex, because a busy protocol thread releases it only for an instant.
     scheduler: Mutex<Scheduler>,
-    registry: Registry,
-    waker: Arc<Waker>,
+    /// They do not take the lock, which would admit only one session for each round of a busy thread.
+    open_requests: SegQueue<OpenRequest>,
+    notifier: Arc<Notifier>,
 }
 
 impl IoDriver {
@@ -36,27 +40,23 @@ impl IoDriver {
         max_threads: usize,
         id_conflicts: mpsc::Sender<RelayId>,
     ) -> io::Result<Arc<Self>> {
-        let poll = Poll::new()?;
-        let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
-        let pool = TransferPool::new(max_threads - 1, waker.clone());
-        let scheduler = Mutex::new(Scheduler::new(core, id_conflicts));
-        let driver = Arc::new(Self { scheduler, registry: poll.registry().try_clone()?, waker });
+        let thread = ProtocolThread::new(Shard::new()?, (max_threads - 1).min(MAX_WORKERS));
+        let driver = Arc::new(Self {
+            scheduler: Mutex::new(Scheduler::new(core, id_conflicts)),
+            open_requests: SegQueue::new(),
+            notifier: thread.shard.poller.notifier.clone(),
+        });
         let thread_driver = driver.clone();
-        thread::Builder::new().name("trackmesh-proto".into()).spawn(move || thread_driver.run(poll, pool))?;
+        thread::Builder::new().name("trackmesh-proto".into()).spawn(move || thread_driver.run(thread))?;
         Ok(driver)
     }
 
-    /// Starts a session on `connection`. Closing the socket ends its registration.
-    pub fn open_session(&self, connection: Connection, options: SessionOptions) -> OpenSession {
-        let descriptor = connection.get_socket().as_raw_fd();
-        self.update_scheduler(|scheduler, now| {
-            let session = scheduler.open_session(now, connection, options);
-            let (token, interest) = (Token(session.id.0 as usize), Interest::READABLE | Interest::WRITABLE);
-            if let Err(error) = self.registry.register(&mut SourceFd(&descriptor), token, interest) {
-                scheduler.close_failed_session(now, session.id, &error);
-            }
-            session
-        })
+    /// Starts a session on `connection`.
+    pub async fn open_session(&self, connection: Connection, options: SessionOptions) -> OpenSession {
+        let (sender, receiver) = oneshot::channel();
+        self.open_requests.push((connection, options, sender));
+        self.notifier.notify();
+        receiver.await.expect("the protocol thread answers every request")
     }
 
     /// Calls `read` with the lock held, which stops the data path.
@@ -66,43 +66,32 @@ impl IoDriver {
 
     /// Calls `update` with the lock held, then has the protocol thread process its effects.
     pub fn update_core(&self, update: impl FnOnce(&mut RelayCore, Timestamp)) {
-        self.update_scheduler(|scheduler, now| update(&mut scheduler.core, now));
+        update(&mut self.scheduler.lock().core, read_clock());
+        self.notifier.notify();
     }
 
     pub fn close_all_sessions(&self, reason: &CloseReason) {
-        self.update_scheduler(|scheduler, now| scheduler.close_all_sessions(now, reason));
+        self.scheduler.lock().close_all_sessions(read_clock(), reason);
+        self.notifier.notify();
     }
 
-    fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler, Timestamp) -> T) -> T {
-        let result = update(&mut self.scheduler.lock(), read_clock());
-        self.waker.wake().expect("the waker's descriptor is open");
-        result
-    }
-
-    fn run(&self, mut poll: Poll, mut pool: TransferPool) {
-        let mut events = Events::with_capacity(MAX_EVENTS);
+    fn run(&self, mut thread: ProtocolThread) {
         loop {
             let mut scheduler = self.scheduler.lock();
-            while let Some((transfer, result)) = pool.pop_finished() {
-                scheduler.finish_transfer(read_clock(), transfer, result);
+            for (connection, options, sender) in
+                std::iter::from_fn(|| self.open_requests.pop()).take(OPENS_PER_ROUND)
+            {
+                let session =
+                    scheduler.open_session(read_clock(), connection, options, thread.balancer.select_shard());
+                if let Err(session) = sender.send(session) {
+                    let reason =
+                        CloseReason::new(CloseCode::Shutdown, "the relay has abandoned the handshake");
+                    scheduler.core.close_session(read_clock(), session.id, reason);
+                }
             }
-            let (job, task_count) = (scheduler.take_job(read_clock()), scheduler.count_tasks());
-            if let Job::Transfer(transfer) = job {
-                drop(scheduler);
-                pool.submit_transfer(transfer, task_count);
-                continue;
-            }
-            let deadline = scheduler.core.poll_timeout();
+            let timeout = thread.run_round(&mut scheduler);
             drop(scheduler);
-            let may_sleep = task_count == 0 && pool.prepare_sleep();
-            let mut timeout = if may_sleep { deadline.duration_since(read_clock()) } else { Duration::ZERO };
-            while let Err(error) = poll.poll(&mut events, Some(timeout)) {
-                assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");
-                timeout = Duration::ZERO;
-            }
-            let mut scheduler = self.scheduler.lock();
-            report_cpu_shortage(&mut scheduler.core, read_clock());
-            scheduler.finish_poll(&events);
+            thread.poll_sockets(if self.open_requests.is_empty() { timeout } else { Duration::ZERO });
         }
     }
 }

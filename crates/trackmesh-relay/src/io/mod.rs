@@ -1,10 +1,20 @@
 //! The data path: threads that move bytes between sockets and the protocol state machine.
+//!
+//! Each socket belongs to one [`shard::Shard`], and each shard to one thread. The protocol thread has the only shard
+//! until its load pays for workers (`journal/threads.md`).
 
+mod balancer;
+mod channel;
 mod driver;
-mod pool;
+mod poller;
+mod protocol_thread;
 mod scheduler;
+mod session_cost;
+mod shard;
 #[cfg(test)]
 mod tests;
+mod turn_queue;
+mod worker;
 
 pub(crate) use driver::IoDriver;
 use tokio::sync::{oneshot, watch};

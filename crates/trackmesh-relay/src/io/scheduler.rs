@@ -1,110 +1,89 @@
-//! The protocol state machine, and the order in which its sessions and timers are served.
-//!
-//! A session is in the queue at most once, and its turn is one batch written and one buffer read.
-//! One that needs another turn does not wait behind the whole queue: a hub's upstream link may carry
-//! as much as its 400 other links together.
+//! The protocol state machine, and its side of each session: it turns the shards' events into input, and output
+//! into their commands. It does no I/O.
 
 use std::collections::VecDeque;
-use std::io;
 use std::mem::{replace, take};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
+use trackmesh_proto::limits::MAX_BATCH_BYTES;
 use trackmesh_proto::{
-    CloseCode, CloseReason, Endpoint, OutputStatus, RelayCore, RelayId, SessionEvent, SessionId,
-    SessionOptions, Timestamp,
+    CloseCode, CloseReason, Credential, Endpoint, OutputStatus, PeerKind, RelayCore, RelayId, SessionEvent,
+    SessionId, SessionOptions, Timestamp,
 };
+use trackmesh_transport::Connection;
 
-use trackmesh_transport::ReadStatus;
+use super::balancer::Move;
+use super::channel::MessageBatch;
+use super::session_cost::SessionCost;
+use super::shard::{Command, Event, Socket};
+use super::turn_queue::{Priority, TurnQueue};
+use super::{ClosedSession, EstablishedSession, OpenSession};
 
-use super::{ClosedSession, Connection, EstablishedSession, OpenSession};
-
-/// Bounds how long a socket event waits to be noticed while the queue is not empty.
-const TASKS_PER_POLL: usize = 32;
-/// The same bound for long tasks, such as thousands of announcements.
-const MAX_POLL_INTERVAL: Duration = Duration::from_micros(500);
-/// The sessions with one kind of [`Backlog`] share one turn in this many. Reading a full buffer takes
-/// about as long as that many small writes.
-const BACKLOG_TURN_INTERVAL: usize = 8;
+/// Bounds how long a move keeps a shard from its other sessions: about 2 µs for each.
+const MAX_SESSIONS_PER_MOVE: usize = 1024;
 
 pub(super) struct Scheduler {
     pub core: RelayCore,
+    /// The first is that of the protocol thread.
+    pub shards: Vec<ShardState>,
     sessions: FxHashMap<SessionId, Session>,
-    queue: VecDeque<Task>,
-    /// The queued sessions with each kind of [`Backlog`].
-    backlog_counts: [usize; 2],
-    tasks_since_poll: usize,
-    poll_deadline: Timestamp,
-    /// Emptied buffers of finished transfers.
-    free_buffers: Vec<Vec<u8>>,
-    are_timers_queued: bool,
+    /// The sessions that are not read until the state machine has decoded more of their input.
+    paused_sessions: VecDeque<SessionId>,
     id_conflicts: mpsc::Sender<RelayId>,
 }
 
-enum Task {
-    Timers,
-    Transfer(SessionId, Option<Backlog>),
+#[derive(Default)]
+pub(super) struct ShardState {
+    /// The commands that have not been passed to the shard.
+    pub commands: MessageBatch<Command>,
+    /// The sessions that have output. An entry is stale unless its session is queued on this shard.
+    output_queue: TurnQueue<SessionId>,
+    pub session_count: usize,
+    pub is_barrier_pending: bool,
+    /// As of the last barrier.
+    pub busy_duration: Duration,
 }
 
-/// What a session's previous turn left undone.
-#[derive(Clone, Copy)]
-enum Backlog {
-    Input,
-    Output,
-}
-
-/// Work that does not involve the state machine.
-pub(super) enum Job {
-    /// Poll the sockets, then call [`Scheduler::finish_poll`].
-    Poll,
-    /// Write and read, then call [`Scheduler::finish_transfer`].
-    Transfer(Transfer),
-}
-
-pub(super) struct Transfer {
-    pub id: SessionId,
-    pub connection: Connection,
-    /// The batch to write, and afterwards the input that was read.
-    pub plaintext: Vec<u8>,
-    pub should_write: bool,
-    pub should_read: bool,
+impl ShardState {
+    /// Returns whether [`Scheduler::write_batch`] has work.
+    pub fn has_output(&self) -> bool {
+        !self.output_queue.is_empty() && !self.commands.is_full()
+    }
 }
 
 struct Session {
-    /// `None` while a [`Transfer`] has it.
-    connection: Option<Connection>,
-    is_queued: bool,
-    is_readable: bool,
-    /// Whether the socket has reported room since the last write began.
-    is_writable: bool,
-    is_hung_up: bool,
+    /// The shard that has the socket, or that gets it next.
+    shard: usize,
+    /// Whether [`Event::Removed`] is awaited. No command is sent meanwhile.
+    is_removing: bool,
+    is_link: bool,
+    is_input_paused: bool,
     has_output: bool,
-    backlog: Option<Backlog>,
-    /// The close that is reported when `connection` returns.
-    close: Option<ClosedSession>,
+    /// Whether the last batch left output behind.
+    has_backlog: bool,
+    is_queued: bool,
+    /// The batches that the socket has not accepted yet.
+    pending_batch_count: u8,
+    batch_bytes: usize,
+    cost: SessionCost,
+    observer: Box<Observer>,
+}
+
+/// The other end of an [`OpenSession`]. A failed send loses only a notification that nobody awaits.
+struct Observer {
     established_sender: Option<oneshot::Sender<EstablishedSession>>,
+    /// Reported when the socket returns.
+    close: Option<ClosedSession>,
     closed_sender: oneshot::Sender<(ClosedSession, Connection)>,
     proof_sender: watch::Sender<Vec<u8>>,
 }
 
 impl Scheduler {
     pub fn new(core: RelayCore, id_conflicts: mpsc::Sender<RelayId>) -> Self {
-        Self {
-            core,
-            sessions: FxHashMap::default(),
-            queue: VecDeque::new(),
-            backlog_counts: [0; 2],
-            tasks_since_poll: 0,
-            poll_deadline: Timestamp::MAX,
-            free_buffers: Vec::new(),
-            are_timers_queued: false,
-            id_conflicts,
-        }
-    }
-
-    pub fn count_tasks(&self) -> usize {
-        self.queue.len()
+        let (sessions, paused_sessions) = Default::default();
+        Self { core, shards: vec![ShardState::default()], sessions, paused_sessions, id_conflicts }
     }
 
     pub fn open_session(
@@ -112,199 +91,235 @@ impl Scheduler {
         now: Timestamp,
         connection: Connection,
         options: SessionOptions,
+        shard: usize,
     ) -> OpenSession {
         let (established_sender, established) = oneshot::channel();
         let (closed_sender, closed) = oneshot::channel();
         let (proof_sender, certificate_proofs) = watch::channel(Vec::new());
-        let session = Session {
-            connection: Some(connection),
-            is_queued: false,
-            is_readable: false,
-            is_writable: false,
-            is_hung_up: false,
-            has_output: false,
-            backlog: None,
-            close: None,
+        let observer = Observer {
             established_sender: Some(established_sender),
+            close: None,
             closed_sender,
             proof_sender,
         };
+        let is_link = options.is_dialler || matches!(options.credential, Credential::Relay(_));
+        let session = Session {
+            shard,
+            is_removing: false,
+            is_link,
+            is_input_paused: false,
+            has_output: false,
+            has_backlog: false,
+            is_queued: false,
+            pending_batch_count: 0,
+            batch_bytes: connection.get_batch_bytes(),
+            cost: SessionCost::default(),
+            observer: Box::new(observer),
+        };
         let id = self.core.open_session(now, options);
         self.sessions.insert(id, session);
-        // The TLS handshake may have read the first input already.
-        self.mark_readable(id);
+        self.shards[shard].session_count += 1;
+        self.shards[shard].commands.push(Command::Insert(id, Socket::new(connection, is_link)));
         OpenSession { id, established, closed, certificate_proofs }
-    }
-
-    pub fn mark_readable(&mut self, id: SessionId) {
-        self.update_session(id, |session| session.is_readable = true);
     }
 
     pub fn close_all_sessions(&mut self, now: Timestamp, reason: &CloseReason) {
         self.sessions.keys().for_each(|id| self.core.close_session(now, *id, reason.clone()));
     }
 
-    pub fn close_failed_session(&mut self, now: Timestamp, id: SessionId, error: &io::Error) {
-        self.core.close_session(now, id, CloseReason::new(CloseCode::ConnectionLost, error.to_string()));
-    }
-
-    pub fn take_job(&mut self, now: Timestamp) -> Job {
-        loop {
-            self.collect_core_events(now);
-            if self.tasks_since_poll == 0 {
-                self.poll_deadline = now + MAX_POLL_INTERVAL;
+    /// `payload` is that of `event`, which comes from `shard`.
+    pub fn handle_event(&mut self, now: Timestamp, shard: usize, event: Event, payload: &[u8]) {
+        match event {
+            Event::Input(id) => self.handle_input(now, id, payload),
+            Event::Written { session: id, batch_count, next_batch_bytes } => {
+                let session = self.sessions.get_mut(&id).expect("an event precedes the session's `Removed`");
+                session.pending_batch_count -= batch_count;
+                session.batch_bytes = next_batch_bytes;
+                session.schedule_output(id, &mut self.shards);
             }
-            let is_poll_due = self.tasks_since_poll >= TASKS_PER_POLL || now >= self.poll_deadline;
-            let Some(task) = self.queue.pop_front_if(|_| !is_poll_due) else { return Job::Poll };
-            self.tasks_since_poll += 1;
-            match task {
-                Task::Timers => {
-                    self.are_timers_queued = false;
-                    if self.core.poll_timeout() <= now {
-                        self.core.handle_timeout(now);
-                    }
-                }
-                Task::Transfer(id, backlog) => {
-                    if let Some(backlog) = backlog {
-                        self.backlog_counts[backlog as usize] -= 1;
-                    }
-                    if let Some(transfer) = self.start_transfer(now, id) {
-                        return Job::Transfer(transfer);
-                    }
-                }
+            Event::Failed(id, error) => {
+                self.core.close_session(
+                    now,
+                    id,
+                    CloseReason::new(CloseCode::ConnectionLost, error.to_string()),
+                );
+                self.collect_core_events(now);
+            }
+            Event::Removed(id, socket) => self.handle_removed(id, socket),
+            Event::BarrierPassed { busy_duration } => {
+                (self.shards[shard].is_barrier_pending, self.shards[shard].busy_duration) =
+                    (false, busy_duration);
             }
         }
     }
 
-    /// Queues the sessions in `events`, and the timers after them (L2).
-    pub fn finish_poll(&mut self, events: &mio::Events) {
-        for event in events {
-            self.update_session(SessionId(event.token().0 as u64), |session| {
-                session.is_hung_up |= event.is_read_closed() || event.is_error();
-                session.is_readable |= event.is_readable() || session.is_hung_up;
-                session.is_writable |= event.is_writable();
-                session
-                    .connection
-                    .iter_mut()
-                    .filter(|_| event.is_writable())
-                    .for_each(Connection::handle_writable);
-            });
+    fn handle_input(&mut self, now: Timestamp, id: SessionId, input: &[u8]) {
+        self.core.handle_input(now, id, input);
+        self.collect_core_events(now);
+        let session = self.sessions.get_mut(&id).expect("an event precedes the session's `Removed`");
+        session.cost.add_transfer(now, input.len());
+        if session.is_queued && !session.is_link {
+            self.shards[session.shard].output_queue.push(id, Priority::Reply);
         }
-        self.tasks_since_poll = 0;
-        if !replace(&mut self.are_timers_queued, true) {
-            self.queue.push_back(Task::Timers);
+        if !self.core.has_input_capacity(id) && !replace(&mut session.is_input_paused, true) {
+            session.send_command(Command::SetInputPaused(id, true), &mut self.shards);
+            self.paused_sessions.push_back(id);
         }
     }
 
-    /// Passes the input of `transfer` to the protocol.
-    pub fn finish_transfer(&mut self, now: Timestamp, transfer: Transfer, result: io::Result<ReadStatus>) {
-        let Transfer { id, connection, mut plaintext, .. } = transfer;
-        // A session with a full backlog decodes that instead of reading.
-        let is_backlog_full = !self.core.has_input_capacity(id);
-        if is_backlog_full || !plaintext.is_empty() {
-            self.core.handle_input(now, id, &plaintext);
-            plaintext.clear();
+    pub fn has_paused_sessions(&self) -> bool {
+        !self.paused_sessions.is_empty()
+    }
+
+    /// Decodes more of the input of one paused session, and resumes it if that has made room.
+    pub fn decode_paused_session(&mut self, now: Timestamp) {
+        let Some(id) = self.paused_sessions.pop_front() else { return };
+        self.core.handle_input(now, id, &[]);
+        if !self.core.has_input_capacity(id) {
+            self.paused_sessions.push_back(id);
+        } else if let Some(session) = self.sessions.get_mut(&id) {
+            session.is_input_paused = false;
+            session.send_command(Command::SetInputPaused(id, false), &mut self.shards);
         }
-        if let Err(error) = &result {
-            self.close_failed_session(now, id, error);
-        }
-        self.update_session(id, |session| {
-            if is_backlog_full || matches!(result, Ok(ReadStatus::Full)) {
-                session.backlog = Some(Backlog::Input);
-            }
-            session.connection = Some(connection);
-            // Events are edge-triggered: new data raises one, but an end of stream already reported does not.
-            session.is_readable |= match result {
-                Ok(ReadStatus::Full) => true,
-                Ok(ReadStatus::Partial) => session.is_hung_up,
-                Ok(ReadStatus::Empty) | Err(_) => false,
+    }
+
+    /// Adds the batch of the next session of `shard` to its commands. Returns false if it has none, or no room.
+    pub fn write_batch(&mut self, now: Timestamp, shard: usize) -> bool {
+        let state = &mut self.shards[shard];
+        let (id, session) = loop {
+            let Some(id) = state.has_output().then(|| state.output_queue.pop()).flatten() else {
+                return false;
             };
-        });
-        self.free_buffers.push(plaintext);
-    }
-
-    /// Returns `None` if the session closed while it was queued.
-    fn start_transfer(&mut self, now: Timestamp, id: SessionId) -> Option<Transfer> {
-        let session = self.sessions.get_mut(&id)?;
-        let connection = session.connection.take().expect("a queued session has its connection");
-        let mut plaintext = self.free_buffers.pop().unwrap_or_default();
-        let should_write = session.should_write(&connection);
-        if should_write && !connection.is_blocked() {
-            let status = self.core.poll_output(now, id, &mut plaintext, connection.get_batch_bytes());
-            session.has_output = status == OutputStatus::More;
-        }
-        session.backlog = session.has_output.then_some(Backlog::Output);
-        (session.is_queued, session.is_writable) = (false, false);
-        Some(Transfer {
-            id,
-            connection,
-            plaintext,
-            should_write,
-            should_read: self.core.has_input_capacity(id) && take(&mut session.is_readable),
-        })
-    }
-
-    fn collect_core_events(&mut self, now: Timestamp) {
-        while let Some(id) = self.core.poll_writable(now) {
-            self.update_session(id, |session| session.has_output = true);
-        }
-        // A failed send loses only a notification that nobody awaits, or a repeated log line.
-        while let Some(event) = self.core.poll_session_event() {
-            match event {
-                SessionEvent::Established { session, peer, kind, token_identity } => {
-                    self.update_session(session, |session| {
-                        _ = session
-                            .established_sender
-                            .take()
-                            .map(|sender| sender.send(EstablishedSession { peer, kind, token_identity }));
-                    })
-                }
-                SessionEvent::Closed {
-                    session,
-                    peer,
-                    token_identity,
-                    reason,
-                    is_remote,
-                    final_output,
-                    ..
-                } => {
-                    let close = ClosedSession { peer, token_identity, reason, is_remote, final_output };
-                    self.update_session(session, |session| session.close = Some(close));
-                }
-                SessionEvent::CertificateReceived { session, proof } => {
-                    self.update_session(session, |session| _ = session.proof_sender.send(proof))
-                }
-                SessionEvent::RelayIdConflict { id } => _ = self.id_conflicts.try_send(id),
-                SessionEvent::TokenRefused { .. } => unreachable!("only a client emits this event"),
+            match self.sessions.get_mut(&id) {
+                Some(session) if session.is_queued && session.shard == shard => break (id, session),
+                _ => {}
             }
+        };
+        let output = &mut state.commands.payloads;
+        let start = output.len();
+        session.has_output =
+            self.core.poll_output(now, id, output, start + session.batch_bytes) == OutputStatus::More;
+        (session.is_queued, session.has_backlog) = (false, session.has_output);
+        if let byte_count @ 1.. = output.len() - start {
+            session.pending_batch_count += 1;
+            session.cost.add_transfer(now, byte_count);
+            state.commands.push(Command::Write(id));
         }
+        session.schedule_output(id, &mut self.shards);
+        self.collect_core_events(now);
+        true
     }
 
-    /// Applies `update`, then releases the session if it has closed, or queues it if it has work.
-    fn update_session(&mut self, id: SessionId, update: impl FnOnce(&mut Session)) {
-        let Some(session) = self.sessions.get_mut(&id) else { return };
-        update(session);
-        let Some(connection) = &session.connection else { return };
-        if let Some(close) = session.close.take() {
-            if let Some(Session { connection: Some(connection), closed_sender, .. }) =
-                self.sessions.remove(&id)
+    /// Starts to move sessions. Returns the fraction of the source's load that they make.
+    pub fn move_sessions(&mut self, now: Timestamp, Move { source, target, fraction }: Move) -> f64 {
+        let is_movable = |session: &Session| session.shard == source && !session.is_removing;
+        let costs = self
+            .sessions
+            .values()
+            .filter(|session| is_movable(session))
+            .map(|session| session.cost.get_cost(now));
+        let total_cost = costs.sum::<u64>();
+        let (max_cost, mut moved_cost, mut moved_count) =
+            ((total_cost as f64 * fraction).round() as u64, 0, 0);
+        for (id, session) in self.sessions.iter_mut().filter(|(_, session)| is_movable(session)) {
+            if let cost = session.cost.get_cost(now)
+                && moved_cost + cost <= max_cost
+                && moved_count < MAX_SESSIONS_PER_MOVE
             {
-                _ = closed_sender.send((close, connection));
+                (moved_cost, moved_count) = (moved_cost + cost, moved_count + 1);
+                session.start_removal(*id, &mut self.shards);
+                session.shard = target;
             }
-        } else if (session.is_readable || session.should_write(connection))
-            && !replace(&mut session.is_queued, true)
-        {
-            let index = session.backlog.map_or(usize::MAX, |backlog| {
-                self.backlog_counts[backlog as usize] += 1;
-                self.backlog_counts[backlog as usize] * BACKLOG_TURN_INTERVAL
-            });
-            self.queue.insert(index.min(self.queue.len()), Task::Transfer(id, session.backlog));
+        }
+        self.shards[source].session_count -= moved_count;
+        self.shards[target].session_count += moved_count;
+        moved_cost as f64 / total_cost.max(1) as f64
+    }
+
+    /// Passes the socket to its next shard, or to the main thread if the session has closed.
+    fn handle_removed(&mut self, id: SessionId, mut socket: Socket) {
+        let session = self.sessions.get_mut(&id).expect("a socket is removed once for each `Insert`");
+        if let Some(close) = session.observer.close.take() {
+            self.shards[session.shard].session_count -= 1;
+            let session = self.sessions.remove(&id).expect("the session was just found");
+            _ = session.observer.closed_sender.send((close, socket.connection));
+            return;
+        }
+        (session.is_removing, socket.is_link, socket.is_input_paused) =
+            (false, session.is_link, session.is_input_paused);
+        session.send_command(Command::Insert(id, socket), &mut self.shards);
+        session.schedule_output(id, &mut self.shards);
+    }
+
+    /// Call it after each other call of the state machine that takes `&mut self`.
+    pub fn collect_core_events(&mut self, now: Timestamp) {
+        while let Some(id) = self.core.poll_writable(now) {
+            if let Some(session) = self.sessions.get_mut(&id) {
+                session.has_output = true;
+                session.schedule_output(id, &mut self.shards);
+            }
+        }
+        while let Some(event) = self.core.poll_session_event() {
+            self.handle_session_event(event);
+        }
+    }
+
+    fn handle_session_event(&mut self, event: SessionEvent) {
+        const SESSION_EXISTS: &str = "a session is removed after its `Closed`, which is its last event";
+        match event {
+            SessionEvent::Established { session: id, peer, kind, token_identity } => {
+                let session = self.sessions.get_mut(&id).expect(SESSION_EXISTS);
+                if kind != PeerKind::Subscriber && !replace(&mut session.is_link, true) {
+                    session.send_command(Command::MarkAsLink(id), &mut self.shards);
+                }
+                if let Some(sender) = take(&mut session.observer.established_sender) {
+                    _ = sender.send(EstablishedSession { peer, kind, token_identity });
+                }
+            }
+            SessionEvent::Closed {
+                session: id,
+                peer,
+                token_identity,
+                reason,
+                is_remote,
+                final_output,
+                ..
+            } => {
+                let session = self.sessions.get_mut(&id).expect(SESSION_EXISTS);
+                session.observer.close =
+                    Some(ClosedSession { peer, token_identity, reason, is_remote, final_output });
+                session.start_removal(id, &mut self.shards);
+            }
+            SessionEvent::CertificateReceived { session: id, proof } => {
+                _ = self.sessions[&id].observer.proof_sender.send(proof);
+            }
+            // A full queue loses only a repeated log line.
+            SessionEvent::RelayIdConflict { id } => _ = self.id_conflicts.try_send(id),
+            SessionEvent::TokenRefused { .. } => unreachable!("only a client emits this event"),
         }
     }
 }
 
 impl Session {
-    fn should_write(&self, connection: &Connection) -> bool {
-        if connection.is_blocked() { self.is_writable } else { self.has_output }
+    /// A command for a socket that is between shards is dropped, and [`Scheduler::handle_removed`] applies its effect.
+    fn send_command(&self, command: Command, shards: &mut [ShardState]) {
+        if !self.is_removing {
+            shards[self.shard].commands.push(command);
+        }
+    }
+
+    fn start_removal(&mut self, id: SessionId, shards: &mut [ShardState]) {
+        self.send_command(Command::Remove(id), shards);
+        (self.is_removing, self.is_queued) = (true, false);
+    }
+
+    /// Output is built only when the socket has accepted the previous batch, so that nothing queues ahead of a
+    /// marker. A fast link has two batches, so that its worker need not wait for this thread.
+    fn schedule_output(&mut self, id: SessionId, shards: &mut [ShardState]) {
+        let max_pending_count = if self.batch_bytes > MAX_BATCH_BYTES && self.shard > 0 { 2 } else { 1 };
+        let is_ready = self.has_output && !self.is_removing && self.pending_batch_count < max_pending_count;
+        if is_ready && !replace(&mut self.is_queued, true) {
+            shards[self.shard].output_queue.push(id, Priority::new(self.is_link, self.has_backlog));
+        }
     }
 }

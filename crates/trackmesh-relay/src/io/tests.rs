@@ -1,117 +1,138 @@
-//! The scheduler's order of work, the pool's wake-ups, and the connection's handling of a full socket.
+//! Sessions of real clients while they move between threads.
 
-use std::io::Write;
-use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
+use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
-use trackmesh_proto::{CloseCode, CloseReason, RelayConfig, RelayCore, SessionId, SessionOptions, Timestamp};
+use trackmesh::{ClientOptions, Event, Publisher, Subscriber};
+use trackmesh_proto::{CloseCode, CloseReason, Credential, RelayConfig, RelayCore, SessionOptions};
+use trackmesh_transport::{Connection, configure_socket, read_clock};
 
-use trackmesh_transport::ReadStatus;
+use super::OpenSession;
+use super::balancer::Move;
+use super::protocol_thread::ProtocolThread;
+use super::scheduler::Scheduler;
+use super::shard::Shard;
 
-use super::pool::TransferPool;
-use super::scheduler::{Job, Scheduler, Transfer};
-use super::{Connection, OpenSession};
+const WORKER_COUNT: usize = 3;
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-const NOW: Timestamp = Timestamp::ZERO;
-
-/// Returns a plaintext connection and its peer's socket.
-fn connect_pair() -> (Connection, TcpStream) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    socket.set_nonblocking(true).unwrap();
-    (Connection::new(socket, None), listener.accept().unwrap().0)
+/// A relay without TLS, whose protocol thread is the caller's.
+struct TestRelay {
+    thread: ProtocolThread,
+    scheduler: Scheduler,
+    listener: TcpListener,
+    sessions: Vec<OpenSession>,
 }
 
-/// Every session starts in the queue.
-fn create_scheduler(session_count: usize) -> (Scheduler, Vec<OpenSession>) {
-    let core = RelayCore::new(NOW, RelayConfig::new("r0".parse().unwrap()), 1);
-    let mut scheduler = Scheduler::new(core, tokio::sync::mpsc::channel(1).0);
-    let open_session = |_| scheduler.open_session(NOW, connect_pair().0, SessionOptions::default());
-    let sessions = (0..session_count).map(open_session).collect();
-    (scheduler, sessions)
-}
+impl TestRelay {
+    fn start() -> Self {
+        let core = RelayCore::new(read_clock(), RelayConfig::new("r0".parse().unwrap()), 1);
+        let mut scheduler = Scheduler::new(core, tokio::sync::mpsc::channel(1).0);
+        let mut thread = ProtocolThread::new(Shard::new().unwrap(), WORKER_COUNT);
+        thread.spawn_workers(&mut scheduler, WORKER_COUNT);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        Self { thread, scheduler, listener, sessions: Vec::new() }
+    }
 
-fn take_transfer(scheduler: &mut Scheduler) -> Transfer {
-    loop {
-        match scheduler.take_job(NOW) {
-            Job::Poll => scheduler.finish_poll(&mio::Events::with_capacity(1)),
-            Job::Transfer(transfer) => return transfer,
+    fn accept_connections(&mut self) {
+        while let Ok((socket, _)) = self.listener.accept() {
+            socket.set_nonblocking(true).and_then(|()| configure_socket(&socket)).unwrap();
+            let options = SessionOptions { credential: Credential::Trusted, ..SessionOptions::default() };
+            let shard = self.sessions.len() % (WORKER_COUNT + 1);
+            self.sessions.push(self.scheduler.open_session(
+                read_clock(),
+                Connection::new(socket, None),
+                options,
+                shard,
+            ));
+        }
+    }
+
+    /// Moves every session of one shard before each round.
+    fn run_until(&mut self, mut is_done: impl FnMut(&mut Self) -> bool) {
+        let deadline = read_clock() + TEST_TIMEOUT;
+        while !is_done(self) {
+            assert!(read_clock() < deadline, "the condition is not met after {TEST_TIMEOUT:?}");
+            self.accept_connections();
+            let [source, target] = [(); 2].map(|()| fastrand::usize(..=WORKER_COUNT));
+            self.scheduler.move_sessions(read_clock(), Move { source, target, fraction: 1.0 });
+            let timeout = self.thread.run_round(&mut self.scheduler);
+            self.thread.poll_sockets(timeout.min(Duration::from_millis(1)));
         }
     }
 }
 
-/// Returns each session's share of 10,000 turns, when the first `backlog_count` of 100 always fill
-/// the read buffer and the others always have a little input.
-fn count_turns(backlog_count: usize) -> Vec<usize> {
-    let (mut scheduler, sessions) = create_scheduler(100);
-    let mut turn_counts = vec![0; sessions.len()];
-    for _ in 0..10_000 {
-        let transfer = take_transfer(&mut scheduler);
-        let id = transfer.id;
-        let index = sessions.iter().position(|session| session.id == id).unwrap();
-        turn_counts[index] += 1;
-        let status = if index < backlog_count { ReadStatus::Full } else { ReadStatus::Partial };
-        scheduler.finish_transfer(NOW, transfer, Ok(status));
-        scheduler.mark_readable(id);
-    }
-    turn_counts
+/// Every tenth frame is larger than a batch and than the socket's unsent limit.
+fn build_frame(index: usize) -> Vec<u8> {
+    vec![index as u8; if index.is_multiple_of(10) { 300_000 } else { 1 + index }]
 }
 
-#[test]
-fn one_session_with_a_backlog_gets_a_tenth_of_all_turns() {
-    assert!(count_turns(1)[0] >= 1_000);
-}
-
-#[test]
-fn sessions_with_a_backlog_do_not_starve_the_others() {
-    for backlog_count in [1, 2, 8, 9, 50, 99] {
-        let turn_counts = count_turns(backlog_count);
-        assert!(turn_counts.iter().all(|count| *count >= 80), "{backlog_count}: {turn_counts:?}");
-    }
-}
-
-#[test]
-fn close_during_a_transfer_is_reported_when_the_connection_returns() {
-    let (mut scheduler, mut sessions) = create_scheduler(2);
-    let transfer = take_transfer(&mut scheduler);
-
-    scheduler.close_all_sessions(NOW, &CloseReason::new(CloseCode::Shutdown, ""));
-    assert!(matches!(scheduler.take_job(NOW), Job::Poll));
-
-    assert!(sessions[0].closed.try_recv().is_err());
-    assert!(sessions[1].closed.try_recv().is_ok());
-    scheduler.finish_transfer(NOW, transfer, Ok(ReadStatus::Full));
-    assert_eq!(sessions[0].closed.try_recv().unwrap().0.reason.code, CloseCode::Shutdown);
-    assert_eq!(scheduler.count_tasks(), 0);
-}
-
-#[test]
-fn pool_returns_every_transfer_and_interrupts_the_poll() {
-    const TRANSFER_COUNT: usize = 200;
-    for max_workers in [0, 1, 7, usize::MAX] {
-        let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
-        let waker = mio::Waker::new(poll.registry(), mio::Token(0)).unwrap();
-        let mut pool = TransferPool::new(max_workers, Arc::new(waker));
-        let (connections, mut peers): (Vec<_>, Vec<_>) = (0..TRANSFER_COUNT).map(|_| connect_pair()).unzip();
-        peers.iter_mut().zip(0..).for_each(|(peer, index)| peer.write_all(&[index]).unwrap());
-        for (connection, index) in connections.into_iter().zip(0..) {
-            let (id, plaintext) = (SessionId(index), vec![0; 200_000]);
-            let transfer = Transfer { id, connection, plaintext, should_write: true, should_read: true };
-            pool.submit_transfer(transfer, 10_000);
-        }
-
-        let mut inputs = Vec::new();
-        while inputs.len() < TRANSFER_COUNT {
-            if let Some((transfer, _)) = pool.pop_finished() {
-                inputs.push((transfer.id.0, transfer.plaintext));
-            } else if pool.prepare_sleep() {
-                poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
-                assert!(!events.is_empty(), "no worker interrupted the poll");
+#[tokio::main(flavor = "current_thread")]
+async fn exchange_frames(address: SocketAddr, subscriber_count: usize, frame_count: usize) {
+    let publisher = Publisher::connect([address.to_string()], ClientOptions::default()).await.unwrap();
+    let track = publisher.create_track("/a".parse().unwrap()).unwrap();
+    let mut tasks = tokio::task::JoinSet::new();
+    for _ in 0..subscriber_count {
+        let mut subscriber =
+            Subscriber::connect([address.to_string()], ClientOptions::default()).await.unwrap();
+        subscriber.handle().add_prefix("/a".parse().unwrap());
+        tasks.spawn(async move {
+            let mut index = 0;
+            while index < frame_count {
+                match subscriber.receive_event().await.unwrap() {
+                    Event::Frame(frame) => {
+                        assert!(frame.payload == build_frame(index), "frame {index}");
+                        index += 1;
+                    }
+                    event => assert!(!matches!(event, Event::Gap(_)), "{event:?}"),
+                }
             }
-        }
-
-        inputs.sort();
-        assert!(inputs.into_iter().eq((0..TRANSFER_COUNT).map(|index| (index as u64, vec![index as u8]))));
+        });
     }
+    for index in 0..frame_count {
+        publisher
+            .write_batch(|writer| writer.write_frame(track, index == 0, &build_frame(index)).map(drop))
+            .unwrap();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    tasks.join_all().await;
+}
+
+#[test]
+fn sessions_that_keep_moving_between_threads_lose_no_byte() {
+    const SUBSCRIBER_COUNT: usize = 8;
+    let mut relay = TestRelay::start();
+    let address = relay.listener.local_addr().unwrap();
+    let clients = std::thread::spawn(move || exchange_frames(address, SUBSCRIBER_COUNT, 300));
+
+    relay.run_until(|_| clients.is_finished());
+
+    clients.join().unwrap();
+    // A damaged stream would have closed a session, and its client would have dialled again.
+    assert_eq!(relay.sessions.len(), 1 + SUBSCRIBER_COUNT);
+}
+
+#[test]
+fn close_during_a_move_is_reported_when_the_socket_returns() {
+    const SESSION_COUNT: usize = 100;
+    let mut relay = TestRelay::start();
+    let address = relay.listener.local_addr().unwrap();
+    let _peers = Vec::from_iter((0..SESSION_COUNT).map(|_| std::net::TcpStream::connect(address).unwrap()));
+    relay.run_until(|relay| relay.sessions.len() == SESSION_COUNT);
+
+    relay.scheduler.move_sessions(read_clock(), Move { source: 1, target: 2, fraction: 1.0 });
+    relay.scheduler.close_all_sessions(read_clock(), &CloseReason::new(CloseCode::Shutdown, ""));
+
+    relay.run_until(|relay| {
+        relay.sessions.retain_mut(|session| {
+            session
+                .closed
+                .try_recv()
+                .map(|(close, _)| assert_eq!(close.reason.code, CloseCode::Shutdown))
+                .is_err()
+        });
+        relay.sessions.is_empty()
+    });
+    assert!(relay.scheduler.shards.iter().all(|shard| shard.session_count == 0));
 }

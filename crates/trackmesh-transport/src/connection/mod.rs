@@ -95,6 +95,11 @@ impl<S: NonBlockingSocket> Connection<S> {
         self.state.backlog.is_some()
     }
 
+    /// Returns whether [`Self::read`] may have input although the socket is not readable, as after a handshake.
+    pub fn has_buffered_input(&self) -> bool {
+        self.state.tls.as_ref().is_some_and(RecordLayer::has_unopened)
+    }
+
     /// Reads the socket once, and passes any plaintext to `handle_input`, also before an error. The end of the
     /// stream is [`ErrorKind::UnexpectedEof`]. `handle_input` must not read a connection.
     ///

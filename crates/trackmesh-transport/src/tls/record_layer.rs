@@ -83,6 +83,10 @@ impl RecordLayer {
         self.sealing_key.seal_record(ContentType::Alert, &alert, output);
     }
 
+    pub(crate) fn has_unopened(&self) -> bool {
+        !self.unopened.is_empty()
+    }
+
     /// Returns the bytes that must precede the next received ones in the argument of [`Self::open_records`].
     pub(crate) fn take_unopened(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.unopened)
