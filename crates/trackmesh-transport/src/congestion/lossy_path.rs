@@ -68,7 +68,7 @@ mod tests {
                 min_rtt,
                 sent_segment_count,
                 retransmission_count,
-                acknowledged_bytes: 0,
+                ..TcpInfo::default()
             };
             assert_eq!(detector.add_sample(start + time, info), expected, "at {time:?}");
         }

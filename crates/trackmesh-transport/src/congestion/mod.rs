@@ -8,6 +8,7 @@
 //!   (`journal/shared-queues.md`).
 //! - Neither applies to a running BBR on a path that has become longer and loses packets.
 
+mod buffers;
 mod lossy_path;
 mod saturation;
 mod tcp_info;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use socket2::{SockRef, Socket};
 
+use self::buffers::{Buffer, ReceiveMeter};
 use self::lossy_path::LossyPathDetector;
 use self::saturation::SaturationDetector;
 use self::tcp_info::TcpInfo;
@@ -43,13 +45,14 @@ enum Algorithm {
     Reno,
 }
 
-/// Adjusts the congestion control of one socket, if it uses BBR. Each method takes a reference to it.
+/// Adjusts the buffers of one socket, and its congestion control if that is BBR. Each method takes a reference to it.
 pub struct BbrSupervisor {
     /// `None` if the socket is configured with another algorithm, or the kernel has refused a change.
     algorithm: Option<Algorithm>,
     next_restart_at: Instant,
     saturation: SaturationDetector,
     lossy_path: LossyPathDetector,
+    receive_meter: ReceiveMeter,
 }
 
 impl BbrSupervisor {
@@ -62,6 +65,7 @@ impl BbrSupervisor {
             next_restart_at: now + RESTART_INTERVAL,
             saturation: SaturationDetector::default(),
             lossy_path: LossyPathDetector::default(),
+            receive_meter: ReceiveMeter::default(),
         }
     }
 
@@ -83,11 +87,13 @@ impl BbrSupervisor {
     /// Call it when the socket has refused output.
     pub fn handle_blocked<'a>(&mut self, socket: impl Into<SockRef<'a>>) {
         let (now, socket) = (Instant::now(), &socket.into());
-        if let Some(current) = self.algorithm
-            && self.saturation.is_sample_due(now)
-            && let Ok(info) = TcpInfo::read(socket)
-            && let Some(is_saturated) =
-                self.saturation.add_sample(now, info).or(is_ramping_up(info).then_some(false))
+        let Some(Ok(info)) = self.saturation.is_sample_due(now).then(|| TcpInfo::read(socket)) else {
+            return;
+        };
+        Buffer::Send.enlarge_if_full(socket, info, info.unacknowledged_bytes);
+        if let Some(is_saturated) =
+            self.saturation.add_sample(now, info).or(is_ramping_up(info).then_some(false))
+            && let Some(current) = self.algorithm
         {
             let is_lossy =
                 self.lossy_path.add_sample(now, info) && !is_ramping_up(info) && current == Algorithm::Bbr;
@@ -102,6 +108,11 @@ impl BbrSupervisor {
                 self.start_algorithm(socket, selected);
             }
         }
+    }
+
+    /// Call it after each read.
+    pub fn handle_received<'a>(&mut self, socket: impl Into<SockRef<'a>>, byte_count: usize) {
+        self.receive_meter.handle_received(&socket.into(), byte_count);
     }
 
     fn start_algorithm(&mut self, socket: &Socket, algorithm: Algorithm) {

@@ -20,6 +20,9 @@ pub(super) struct TcpInfo {
     /// Both counts wrap.
     pub sent_segment_count: u32,
     pub retransmission_count: u32,
+    pub unacknowledged_bytes: usize,
+    /// The largest window that this end can advertise.
+    pub max_receive_window_bytes: usize,
 }
 
 impl TcpInfo {
@@ -29,12 +32,19 @@ impl TcpInfo {
         let read_u64 = |offset| u64::from_ne_bytes(copy_field(&bytes, offset));
         let read_u32 = |offset| u32::from_ne_bytes(copy_field(&bytes, offset));
         let read_time = |offset| Duration::from_micros(read_u32(offset).into());
+        // The byte after `tcpi_options` has two bit fields, of which the second is the receive window's scale.
+        let scales = bytes[offset_of!(tcp_info, tcpi_options) + 1];
+        let receive_scale = if cfg!(target_endian = "little") { scales >> 4 } else { scales & 0xf };
         Ok(Self {
             smoothed_rtt: read_time(offset_of!(tcp_info, tcpi_rtt)),
             min_rtt: read_time(offset_of!(tcp_info, tcpi_min_rtt)),
             acknowledged_bytes: read_u64(offset_of!(tcp_info, tcpi_bytes_acked)),
             sent_segment_count: read_u32(offset_of!(tcp_info, tcpi_segs_out)),
             retransmission_count: read_u32(offset_of!(tcp_info, tcpi_total_retrans)),
+            unacknowledged_bytes: read_u32(offset_of!(tcp_info, tcpi_unacked))
+                .saturating_mul(read_u32(offset_of!(tcp_info, tcpi_snd_mss)))
+                as usize,
+            max_receive_window_bytes: usize::from(u16::MAX) << receive_scale,
         })
     }
 }

@@ -12,6 +12,9 @@ impl BbrSupervisor {
     }
 
     /// Does nothing.
+    pub fn handle_received<'a>(&mut self, _socket: impl Into<SockRef<'a>>, _byte_count: usize) {}
+
+    /// Does nothing.
     pub fn handle_drained<'a>(&mut self, _socket: impl Into<SockRef<'a>>) {}
 
     /// Does nothing.

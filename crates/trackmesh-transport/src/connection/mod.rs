@@ -110,6 +110,9 @@ impl<S: NonBlockingSocket> Connection<S> {
             received[..unopened.len()].copy_from_slice(&unopened);
             let read_result = self.socket.try_read(&mut received[unopened.len()..]);
             let received = &received[..unopened.len() + read_result.as_ref().unwrap_or(&0)];
+            self.state
+                .bbr_supervisor
+                .handle_received(self.socket.as_socket_ref(), received.len() - unopened.len());
             let (input, open_result) = match &mut self.state.tls {
                 Some(tls) => {
                     let (byte_count, result) = tls.open_records(received, plaintext);
