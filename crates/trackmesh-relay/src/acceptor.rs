@@ -13,8 +13,7 @@ use trackmesh_proto::{CloseCode, SessionOptions};
 use trackmesh_service::log_limited;
 use trackmesh_transport::create_socket;
 
-use crate::handshake::{PeerIdentity, accept_peer};
-use crate::io::Connection;
+use crate::handshake::{accept_peer, read_hello};
 use crate::relay::Relay;
 use crate::session::{Session, close_session};
 
@@ -27,6 +26,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Applies while no connection can be accepted, so that stalled ones cannot lock clients out. A
 /// client needs one round trip.
 const OVERLOAD_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(500);
+/// While pending handshakes finish more often than this, they are a storm of real clients, and none is closed early.
+const STALL_DURATION: Duration = Duration::from_millis(250);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -42,19 +43,19 @@ pub(crate) async fn accept_connections(relay: Arc<Relay>, listener: TcpListener,
     let permits = Arc::new(Semaphore::new(max_pending));
     let overload = Arc::new(Notify::new());
     loop {
-        let Ok(Ok(permit)) = timeout(ACCEPT_RETRY_DELAY, permits.clone().acquire_owned()).await else {
+        let Ok(Ok(permit)) = timeout(STALL_DURATION, permits.clone().acquire_owned()).await else {
             log_limited!(warn, 1, max_pending, "too many pending handshakes; closing the stalled ones");
             overload.notify_waiters();
             continue;
         };
-        match listener.accept().await {
+        match listener.accept().await.and_then(|(stream, address)| Ok((stream.into_std()?, address))) {
             Ok((stream, address)) => {
                 let handshake =
                     Box::pin(open_session(relay.clone(), stream, address, permit, overload.clone()));
-                tokio::spawn(async move {
+                relay.handshake_pool.select_runtime(max_pending - permits.available_permits()).spawn(async move {
                     match handshake.await {
                         Ok(Some(session)) => drop(session.wait_for_close().await),
-                        Ok(None) => tracing::debug!(%address, "connection closed before its first byte"),
+                        Ok(None) => tracing::debug!(%address, "connection closed before its `HELLO`"),
                         Err(error) => {
                             log_limited!(warn, 10, %address, error = error.to_string(), "handshake failed")
                         }
@@ -71,10 +72,10 @@ pub(crate) async fn accept_connections(relay: Arc<Relay>, listener: TcpListener,
     }
 }
 
-/// Returns a session that is established or closed, or `None` for a health check.
+/// Returns a session that is established or closed, or `None` for a health check or a client that has given up.
 async fn open_session(
     relay: Arc<Relay>,
-    stream: TcpStream,
+    stream: std::net::TcpStream,
     address: SocketAddr,
     _permit: OwnedSemaphorePermit,
     overload: Arc<Notify>,
@@ -85,28 +86,29 @@ async fn open_session(
     }));
     let transport = tokio::select! {
         biased;
-        result = accept_transport(&relay, stream) => result?,
+        result = accept_peer(relay.watch_config(), TcpStream::from_std(stream)?) => result?,
         _ = &mut deadline => return Err(io::ErrorKind::TimedOut.into()),
     };
-    let Some((connection, identity)) = transport else { return Ok(None) };
-    let mut session =
-        Session::open(&relay, connection, identity, SessionOptions::default(), address.to_string()).await;
-    tokio::select! {
+    let Some((mut connection, identity)) = transport else { return Ok(None) };
+    // A timeout opens a session too, which tells the peer the reason.
+    let (input, has_timed_out) = tokio::select! {
         biased;
-        () = session.wait_for_hello() => {}
-        _ = deadline => close_session(&relay, session.get_id(), CloseCode::HandshakeTimeout, "no HELLO arrived"),
+        result = read_hello(&relay, &mut connection) => (result?, false),
+        _ = &mut deadline => (Vec::new(), true),
+    };
+    if input.is_empty() && !has_timed_out {
+        return Ok(None);
+    }
+    let (connection, options) = (connection.into_std()?, SessionOptions::default());
+    let mut session = Session::open(&relay, connection, input, identity, options, address.to_string()).await;
+    let has_timed_out = has_timed_out
+        || tokio::select! {
+            biased;
+            () = session.wait_for_hello() => false,
+            _ = deadline => true,
+        };
+    if has_timed_out {
+        close_session(&relay, session.get_id(), CloseCode::HandshakeTimeout, "no HELLO arrived");
     }
     Ok(Some(session))
-}
-
-/// Returns `None` if the peer closes or resets the connection before its first byte, as a load
-/// balancer's health check does.
-async fn accept_transport(
-    relay: &Relay,
-    stream: TcpStream,
-) -> io::Result<Option<(Connection, PeerIdentity)>> {
-    match stream.peek(&mut [0]).await {
-        Ok(0) | Err(_) => Ok(None),
-        Ok(_) => accept_peer(relay.watch_config(), stream).await.map(Some),
-    }
 }

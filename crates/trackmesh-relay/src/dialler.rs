@@ -118,7 +118,7 @@ impl Dialler {
             self.peer.borrow_and_update().clone();
         let link_cost = cost.map(NonZeroU32::get);
         let options = SessionOptions { is_dialler: true, link_cost, max_lag, ..Default::default() };
-        Session::open(&self.relay, connection, identity, options, address).await
+        Session::open(&self.relay, connection, Vec::new(), identity, options, address).await
     }
 
     /// Waits until `session` closes, and closes it if the peer is removed.

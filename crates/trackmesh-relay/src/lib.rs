@@ -16,6 +16,7 @@ mod config;
 mod diagnostics;
 mod dialler;
 mod handshake;
+mod handshake_pool;
 mod io;
 mod lifecycle;
 mod link_certificates;

@@ -18,6 +18,7 @@ use trackmesh_service::log_limited;
 use trackmesh_transport::{read_clock, read_cpu_limit};
 
 use crate::Config;
+use crate::handshake_pool::HandshakePool;
 use crate::io::IoDriver;
 
 const MAX_QUEUED_ID_CONFLICTS: usize = 16;
@@ -29,6 +30,7 @@ pub(crate) struct Relay {
     /// Has one receiver for each session's connection, until that connection is closed.
     pub open_connections: watch::Sender<()>,
     pub outages: Outages,
+    pub handshake_pool: HandshakePool,
     config: Arc<CurrentConfig>,
     pub bound_listen_address: SocketAddr,
     bound_admin_address: SocketAddr,
@@ -58,6 +60,7 @@ impl Relay {
             neighbours,
             open_connections,
             outages: Outages::default(),
+            handshake_pool: HandshakePool::new(max_threads),
             config,
             bound_listen_address,
             bound_admin_address,

@@ -27,17 +27,18 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// Passes `connection` to the I/O threads. `address` names it in the log.
+    /// Passes `connection` to the I/O threads. `input` has been read from it, and `address` names it in the log.
     pub async fn open(
         relay: &Arc<Relay>,
         connection: Connection,
+        input: Vec<u8>,
         identity: PeerIdentity,
         options: SessionOptions,
         address: String,
     ) -> Self {
         let options = SessionOptions { credential: identity.credential.clone(), ..options };
         let connection_guard = relay.open_connections.subscribe();
-        let open = relay.driver.open_session(connection, options).await;
+        let open = relay.driver.open_session(connection, input, options).await;
         Self { relay: relay.clone(), open, address, identity, peer_kind: None, connection_guard }
     }
 

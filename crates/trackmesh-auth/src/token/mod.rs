@@ -4,6 +4,7 @@ mod claims;
 mod jwt_provider;
 mod key_files;
 mod public_key;
+mod signature_cache;
 mod signer;
 mod verifier;
 

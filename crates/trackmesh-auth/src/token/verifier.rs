@@ -12,6 +12,7 @@ use trackmesh_proto::{Authorizer, CloseReason, Grant, TokenIdentity};
 use super::claims::Claims;
 use super::jwt_provider::install_provider;
 use super::public_key::PublicKey;
+use super::signature_cache::SignatureCache;
 use super::{VerifiedToken, build_refusal, trim_token};
 use crate::{AuthError, DenyList, Pem};
 
@@ -47,6 +48,7 @@ pub struct TokenVerifier {
     keys: Vec<PublicKey>,
     audiences: Vec<String>,
     deny_list: Arc<DenyList>,
+    signatures: Arc<SignatureCache>,
 }
 
 impl TokenVerifier {
@@ -67,7 +69,7 @@ impl TokenVerifier {
 
     pub(crate) fn from_keys(keys: Vec<PublicKey>) -> Self {
         install_provider();
-        Self { keys, audiences: Vec::new(), deny_list: Arc::default() }
+        Self { keys, audiences: Vec::new(), deny_list: Arc::default(), signatures: Arc::default() }
     }
 
     /// Accepts only tokens whose `aud` claim names one of `audiences`. With none, a token must have no `aud`.
@@ -83,7 +85,7 @@ impl TokenVerifier {
     /// Fails with `token_expired` or `unauthenticated`. The reason never quotes `token`.
     pub fn verify_token(&self, token: &str) -> Result<VerifiedToken, CloseReason> {
         let token = trim_token(token);
-        let key = self.verify_signature(token)?;
+        let key = self.find_signing_key(token)?;
         // The library's `decode` would verify the signature again, and its errors name no claim.
         let claims: Claims = dangerous::insecure_decode_claims(token)
             .map_err(|_| build_refusal("the token's payload is not a JSON object"))?;
@@ -97,8 +99,18 @@ impl TokenVerifier {
         })
     }
 
-    /// Returns the key that signed `token`.
-    fn verify_signature(&self, token: &str) -> Result<&PublicKey, CloseReason> {
+    /// Does the costly part of [`Self::verify_token`], which then skips it, on whichever thread it runs.
+    pub fn prepare_token(&self, token: &str) {
+        // `verify_token` reports a failure.
+        let _ = self.find_signing_key(trim_token(token));
+    }
+
+    fn find_signing_key(&self, token: &str) -> Result<&PublicKey, CloseReason> {
+        Ok(&self.keys[self.signatures.find_key(token, || self.verify_signature(token))?])
+    }
+
+    /// Returns the index of the key that signed `token`.
+    fn verify_signature(&self, token: &str) -> Result<usize, CloseReason> {
         if token.is_empty() {
             return Err(build_refusal("this relay requires a token"));
         }
@@ -113,9 +125,9 @@ impl TokenVerifier {
         }
         self.keys
             .iter()
-            .filter(|key| key.algorithm == header.alg)
-            .find(|key| {
-                crypto::verify(signature, message.as_bytes(), &key.key, key.algorithm).unwrap_or(false)
+            .position(|key| {
+                key.algorithm == header.alg
+                    && crypto::verify(signature, message.as_bytes(), &key.key, key.algorithm).unwrap_or(false)
             })
             .ok_or_else(|| {
                 build_refusal(format!(

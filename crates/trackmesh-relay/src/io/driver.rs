@@ -14,7 +14,7 @@ use trackmesh_transport::{Connection, read_clock};
 use super::OpenSession;
 use super::poller::Notifier;
 use super::protocol_thread::ProtocolThread;
-use super::scheduler::Scheduler;
+use super::scheduler::{Scheduler, is_relay_link};
 use super::shard::Shard;
 
 /// Far more than one protocol thread can keep busy.
@@ -22,14 +22,15 @@ const MAX_WORKERS: usize = 256;
 /// Bounds the share of a round that new sessions take from running ones.
 const OPENS_PER_ROUND: usize = 16;
 
-type OpenRequest = (Connection, SessionOptions, oneshot::Sender<OpenSession>);
+type OpenRequest = (Connection, Vec<u8>, SessionOptions, oneshot::Sender<OpenSession>);
 
 /// A [`RelayCore`] and the threads that drive it.
 pub(crate) struct IoDriver {
     /// An eventually fair mutex, because a busy protocol thread releases it only for an instant.
     scheduler: Mutex<Scheduler>,
     /// They do not take the lock, which would admit only one session for each round of a busy thread.
-    open_requests: SegQueue<OpenRequest>,
+    /// The first queue is for links between relays.
+    open_requests: [SegQueue<OpenRequest>; 2],
     notifier: Arc<Notifier>,
 }
 
@@ -43,7 +44,7 @@ impl IoDriver {
         let thread = ProtocolThread::new(Shard::new()?, (max_threads - 1).min(MAX_WORKERS));
         let driver = Arc::new(Self {
             scheduler: Mutex::new(Scheduler::new(core, id_conflicts)),
-            open_requests: SegQueue::new(),
+            open_requests: Default::default(),
             notifier: thread.shard.poller.notifier.clone(),
         });
         let thread_driver = driver.clone();
@@ -51,10 +52,15 @@ impl IoDriver {
         Ok(driver)
     }
 
-    /// Starts a session on `connection`.
-    pub async fn open_session(&self, connection: Connection, options: SessionOptions) -> OpenSession {
+    /// Starts a session on `connection`, from which `input` has been read.
+    pub async fn open_session(
+        &self,
+        connection: Connection,
+        input: Vec<u8>,
+        options: SessionOptions,
+    ) -> OpenSession {
         let (sender, receiver) = oneshot::channel();
-        self.open_requests.push((connection, options, sender));
+        self.open_requests[usize::from(!is_relay_link(&options))].push((connection, input, options, sender));
         self.notifier.notify();
         receiver.await.expect("the protocol thread answers every request")
     }
@@ -78,11 +84,12 @@ impl IoDriver {
     fn run(&self, mut thread: ProtocolThread) {
         loop {
             let mut scheduler = self.scheduler.lock();
-            for (connection, options, sender) in
-                std::iter::from_fn(|| self.open_requests.pop()).take(OPENS_PER_ROUND)
+            for (connection, input, options, sender) in
+                std::iter::from_fn(|| self.open_requests.iter().find_map(SegQueue::pop)).take(OPENS_PER_ROUND)
             {
                 let session =
                     scheduler.open_session(read_clock(), connection, options, thread.balancer.select_shard());
+                scheduler.handle_input(read_clock(), session.id, &input);
                 if let Err(session) = sender.send(session) {
                     let reason =
                         CloseReason::new(CloseCode::Shutdown, "the relay has abandoned the handshake");
@@ -91,7 +98,11 @@ impl IoDriver {
             }
             let timeout = thread.run_round(&mut scheduler);
             drop(scheduler);
-            thread.poll_sockets(if self.open_requests.is_empty() { timeout } else { Duration::ZERO });
+            thread.poll_sockets(if self.open_requests.iter().all(SegQueue::is_empty) {
+                timeout
+            } else {
+                Duration::ZERO
+            });
         }
     }
 }

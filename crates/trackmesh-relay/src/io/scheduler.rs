@@ -80,6 +80,11 @@ struct Observer {
     proof_sender: watch::Sender<Vec<u8>>,
 }
 
+/// Returns whether a session is known to be between relays before its `HELLO`.
+pub(super) fn is_relay_link(options: &SessionOptions) -> bool {
+    options.is_dialler || matches!(options.credential, Credential::Relay(_))
+}
+
 impl Scheduler {
     pub fn new(core: RelayCore, id_conflicts: mpsc::Sender<RelayId>) -> Self {
         let (sessions, paused_sessions) = Default::default();
@@ -102,7 +107,7 @@ impl Scheduler {
             closed_sender,
             proof_sender,
         };
-        let is_link = options.is_dialler || matches!(options.credential, Credential::Relay(_));
+        let is_link = is_relay_link(&options);
         let session = Session {
             shard,
             is_removing: false,
@@ -153,7 +158,7 @@ impl Scheduler {
         }
     }
 
-    fn handle_input(&mut self, now: Timestamp, id: SessionId, input: &[u8]) {
+    pub fn handle_input(&mut self, now: Timestamp, id: SessionId, input: &[u8]) {
         self.core.handle_input(now, id, input);
         self.collect_core_events(now);
         let session = self.sessions.get_mut(&id).expect("an event precedes the session's `Removed`");

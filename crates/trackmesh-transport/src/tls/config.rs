@@ -5,22 +5,27 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use rustls::RootCertStore;
+use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::{self, PemObject};
+
+use super::chain_cache::CachingVerifier;
+use super::x25519::X25519;
 
 /// The DNS name in every relay certificate. A client verifies it, whichever address it dials.
 pub const RELAY_SERVER_NAME: &str = "relay.trackmesh";
 
 /// Returns the cryptography of clients and relays, with the fastest cipher suite first.
 ///
-/// It is ring, because the first random number of aws-lc-rs takes 50 ms. Records use only that library's ciphers.
+/// It is ring, because the first random number of aws-lc-rs takes 50 ms. Only the records' ciphers and X25519,
+/// which need none, are that library's.
 #[allow(deprecated, reason = "rustls deprecates ring only for its lack of post-quantum key exchange")]
 pub fn create_crypto_provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
     // P-384 takes longer than the rest of a handshake, and a rustls server selects it whatever the order.
-    provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    provider.kx_groups = vec![&X25519, ring::kx_group::SECP256R1];
     Arc::new(provider)
 }
 
@@ -69,11 +74,16 @@ pub fn parse_ca_roots(ca_pem: &[u8]) -> Result<RootCertStore, TlsError> {
 
 /// Returns a TLS 1.3 configuration that trusts `roots` and has no client certificate.
 pub fn build_client_config(roots: impl Into<Arc<RootCertStore>>) -> rustls::ClientConfig {
-    let mut config = rustls::ClientConfig::builder_with_provider(create_crypto_provider())
+    let (roots, provider) = (roots.into(), create_crypto_provider());
+    let mut config = rustls::ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("ring supports TLS 1.3")
-        .with_root_certificates(roots)
+        .with_root_certificates(roots.clone())
         .with_no_client_auth();
+    // This fails only without roots, when no chain is ever accepted.
+    if let Ok(verifier) = WebPkiServerVerifier::builder_with_provider(roots, provider).build() {
+        config.dangerous().set_certificate_verifier(Arc::new(CachingVerifier::new(verifier)));
+    }
     // All relays share one server name, so a ticket would usually reach a relay that cannot use it.
     config.resumption = rustls::client::Resumption::disabled();
     config
