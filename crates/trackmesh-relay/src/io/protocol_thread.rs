@@ -40,6 +40,7 @@ pub(super) struct ProtocolThread {
     /// The shards at which each phase continues.
     next_input_shard: usize,
     next_output_shard: usize,
+    is_longest_queue_next: bool,
 }
 
 impl ProtocolThread {
@@ -53,6 +54,7 @@ impl ProtocolThread {
             is_barrier_pending: false,
             next_input_shard: 0,
             next_output_shard: 0,
+            is_longest_queue_next: false,
         }
     }
 
@@ -110,16 +112,15 @@ impl ProtocolThread {
         }
     }
 
-    /// Fills one batch of commands for each shard in turn.
     fn write_output(&mut self, scheduler: &mut Scheduler) {
-        let (mut now, mut batch_count, mut idle_count) = (read_clock(), 0, 0);
+        let (mut now, mut batch_count) = (read_clock(), 0);
         let deadline = now + MAX_PHASE_DURATION;
-        while idle_count < scheduler.shards.len() && batch_count < BATCHES_PER_ROUND && now < deadline {
-            let index = self.next_output_shard;
-            self.next_output_shard = (index + 1) % scheduler.shards.len();
-            idle_count += 1;
+        while batch_count < BATCHES_PER_ROUND
+            && now < deadline
+            && let Some(index) = self.select_output_shard(&scheduler.shards)
+        {
             while now < deadline && scheduler.write_batch(now, index) {
-                (now, batch_count, idle_count) = (read_clock(), batch_count + 1, 0);
+                (now, batch_count) = (read_clock(), batch_count + 1);
             }
             if !scheduler.shards[index].commands.is_empty() {
                 self.send_commands(scheduler, index);
@@ -127,6 +128,20 @@ impl ProtocolThread {
             }
         }
         (0..scheduler.shards.len()).for_each(|index| self.send_commands(scheduler, index));
+    }
+
+    /// Alternates between the shards in turn, which bounds the wait of a priority, and the one with the longest queue.
+    /// Equal turns would give the shards equal loads while this thread is the limit, whatever their sessions need.
+    fn select_output_shard(&mut self, shards: &[ShardState]) -> Option<usize> {
+        let start = self.next_output_shard;
+        let indexes = (0..shards.len()).map(|offset| (start + offset) % shards.len());
+        let mut indexes = indexes.filter(|index| shards[*index].has_output());
+        let index = match self.is_longest_queue_next {
+            true => indexes.max_by_key(|index| shards[*index].count_queued_sessions())?,
+            false => indexes.next().inspect(|index| self.next_output_shard = index + 1)?,
+        };
+        self.is_longest_queue_next ^= true;
+        Some(index)
     }
 
     fn send_commands(&mut self, scheduler: &mut Scheduler, index: usize) {

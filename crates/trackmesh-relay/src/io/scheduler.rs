@@ -51,6 +51,10 @@ impl ShardState {
     pub fn has_output(&self) -> bool {
         !self.output_queue.is_empty() && !self.commands.is_full()
     }
+
+    pub fn count_queued_sessions(&self) -> usize {
+        self.output_queue.len()
+    }
 }
 
 struct Session {

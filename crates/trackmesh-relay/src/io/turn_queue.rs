@@ -48,6 +48,10 @@ impl<T> TurnQueue<T> {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
+    pub fn len(&self) -> usize {
+        self.queues.iter().map(VecDeque::len).sum()
+    }
+
     pub fn push(&mut self, task: T, priority: Priority) {
         self.queues[priority as usize].push_back((self.push_count, task));
         self.push_count += 1;
