@@ -10,6 +10,8 @@ const RELAY_LOAD: u64 = 200;
 const SUBSCRIBER_LOAD: u64 = 30;
 /// For one edit a second.
 const EDIT_RATE_LOAD: u64 = 90;
+/// The viewers of a dense edge share their tracks, so any further load of theirs adds none upstream.
+const MAX_SHARED_SUBSCRIBER_LOAD: u64 = 10_000;
 /// Hubs and cores.
 const UPSTREAM_TIER_COUNT: usize = 2;
 /// Each tier uses about half the CPU time of the tier below it, with its clients.
@@ -56,6 +58,9 @@ fn estimate_loads(trace: &Trace) -> Vec<u64> {
                 (EDIT_RATE_LOAD * SECOND).div_ceil(trace.end.max(1));
         }
     }
+    let local_loads =
+        Vec::from_iter(loads.iter().map(|load| load.saturating_sub(MAX_SHARED_SUBSCRIBER_LOAD)));
+    loads.iter_mut().for_each(|load| *load = MAX_SHARED_SUBSCRIBER_LOAD.min(*load));
     for publication in &trace.publications {
         loads[trace.publishers[publication.publisher].relays[0]] += 1;
     }
@@ -69,7 +74,7 @@ fn estimate_loads(trace: &Trace) -> Vec<u64> {
             loads[link.to] += lower_loads[link.from] / (TIER_LOAD_DIVISOR * upstream_counts[link.from]);
         }
     }
-    loads
+    loads.into_iter().zip(local_loads).map(|(load, local_load)| load + local_load).collect()
 }
 
 struct Balancer<'a> {
@@ -102,6 +107,7 @@ impl<'a> Balancer<'a> {
 #[cfg(test)]
 mod tests {
     use trackmesh_trace::Relay;
+    use trackmesh_trace::generate::{Options, Scenario, generate_trace};
 
     use super::*;
 
@@ -119,6 +125,18 @@ mod tests {
     #[test]
     fn gives_each_region_a_contiguous_block_of_hosts() {
         assert_eq!(place_on_hosts(&build_trace(&["eu", "us", "eu", "us"]), vec![1; 4]), [0, 2, 1, 3]);
+    }
+
+    #[test]
+    fn lets_hubs_share_a_host_before_dense_edges_do() {
+        let options =
+            Options { edges: Some(20), subscribers: Some(40_000), ..Options::new(Scenario::CupFinal) };
+        let trace = generate_trace(&options).unwrap();
+        let relay_hosts = place_on_hosts(&trace, vec![1; 25]);
+        let edges =
+            trace.relays.iter().zip(relay_hosts).filter(|(relay, _)| relay.id.starts_with("eu-west-edge"));
+        let edge_hosts = Vec::from_iter(edges.map(|(_, host)| host));
+        assert_eq!(std::collections::BTreeSet::from_iter(&edge_hosts).len(), 8, "{edge_hosts:?}");
     }
 
     #[test]
