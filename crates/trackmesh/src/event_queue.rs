@@ -1,18 +1,23 @@
 //! The bounded queue that carries events from the driver task to the application, in batches.
 
-use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::sync::MutexGuard;
+use std::task::Poll;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use trackmesh_proto::{CloseReason, Endpoint, Timestamp};
 use trackmesh_transport::read_clock;
 
 use crate::Error;
-use crate::driver::{Driver, Role, Shared};
+use crate::driver::{Driver, Role, Shared, State};
 
 /// The driver stops reading at this size, so further backlog stays in the relay's cache.
 const MAX_QUEUED_BYTES: usize = 1024 * 1024;
 /// About 100 small frames share one lock, and a slow application still frees room often.
 const MAX_EVENT_BATCH_BYTES: usize = 32 * 1024;
+/// Holds what a viewer receives in one write.
+const MIN_BATCH_LENGTH: usize = 8;
 
 /// An event, or the close of the session that carried the events before it.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -43,7 +48,8 @@ struct Batch<E> {
 /// The driver's end of the queue, with the state machine that fills it.
 pub(crate) struct EventQueue<S: EventSource> {
     pub source: S,
-    batches: VecDeque<Batch<S::Event>>,
+    /// Oldest first. An application that keeps up leaves at most one.
+    batches: SmallVec<[Batch<S::Event>; 1]>,
     queued_bytes: usize,
     /// The driver also stops reading while the oldest batch is this old, so that the relay sees the lag and can skip.
     max_age: Duration,
@@ -57,7 +63,7 @@ impl<S: EventSource> EventQueue<S> {
     pub fn new(source: S) -> Self {
         Self {
             source,
-            batches: VecDeque::new(),
+            batches: SmallVec::new(),
             queued_bytes: 0,
             is_source_paused: false,
             max_age: Duration::MAX,
@@ -72,7 +78,7 @@ impl<S: EventSource> EventQueue<S> {
     fn push_notification(&mut self, notification: Notification<S::Event>, heap_bytes: usize) {
         let byte_count = size_of_val(&notification) + heap_bytes;
         self.queued_bytes += byte_count;
-        match self.batches.back_mut() {
+        match self.batches.last_mut() {
             Some(batch)
                 if batch.byte_count < MAX_EVENT_BATCH_BYTES
                     && self.now.duration_since(batch.created_at) <= self.max_age / 2 =>
@@ -80,11 +86,11 @@ impl<S: EventSource> EventQueue<S> {
                 batch.notifications.push(notification);
                 batch.byte_count += byte_count;
             }
-            _ => self.batches.push_back(Batch {
-                notifications: vec![notification],
-                byte_count,
-                created_at: self.now,
-            }),
+            _ => {
+                let mut notifications = Vec::with_capacity(MIN_BATCH_LENGTH);
+                notifications.push(notification);
+                self.batches.push(Batch { notifications, byte_count, created_at: self.now });
+            }
         }
     }
 }
@@ -109,7 +115,7 @@ impl<S: EventSource> Role for EventQueue<S> {
 
     fn is_input_paused(&self) -> bool {
         self.queued_bytes >= MAX_QUEUED_BYTES
-            || self.batches.front().is_some_and(|batch| self.now > batch.created_at + self.max_age)
+            || self.batches.first().is_some_and(|batch| self.now > batch.created_at + self.max_age)
     }
 
     fn record_close(&mut self, reason: CloseReason) {
@@ -150,15 +156,11 @@ impl<S: EventSource> EventReceiver<S> {
 
     fn take_batch(&mut self) -> Result<(), Error> {
         self.batch = Default::default();
-        let mut state = self.driver.shared.lock();
-        let Some(batch) = state.role.batches.pop_front() else {
+        let state = self.driver.shared.lock();
+        if state.role.batches.is_empty() {
             return state.terminal_error.clone().map_or(Ok(()), Err);
-        };
-        self.batch = batch.notifications.into_iter();
-        state.role.queued_bytes -= batch.byte_count;
-        if state.role.is_source_paused && !state.role.is_input_paused() {
-            Shared::unlock_and_wake_driver(state);
         }
+        self.batch = pop_batch(state).into_iter();
         Ok(())
     }
 
@@ -170,8 +172,12 @@ impl<S: EventSource> EventReceiver<S> {
             self.batch = Default::default();
             // Lets a driver on this thread send heartbeats while the application works through a backlog.
             tokio::task::coop::consume_budget().await;
-            self.driver.shared.wait_until(|state| state.role.batches.front().map(|_| ())).await?;
-            self.take_batch()?;
+            let shared = &self.driver.shared;
+            let batch = poll_fn(|context| match shared.lock() {
+                mut state if state.role.batches.is_empty() => state.poll_progress(context).map(Err),
+                state => Poll::Ready(Ok(pop_batch(state))),
+            });
+            self.batch = batch.await?.into_iter();
         }
     }
 
@@ -191,4 +197,14 @@ impl<S: EventSource> EventReceiver<S> {
         }
         Ok(None)
     }
+}
+
+/// Removes the oldest batch, and wakes the driver if that lets it read again.
+fn pop_batch<S: EventSource>(mut state: MutexGuard<'_, State<EventQueue<S>>>) -> Vec<Notification<S::Event>> {
+    let batch = state.role.batches.remove(0);
+    state.role.queued_bytes -= batch.byte_count;
+    if state.role.is_source_paused && !state.role.is_input_paused() {
+        Shared::unlock_and_wake_driver(state);
+    }
+    batch.notifications
 }

@@ -8,12 +8,13 @@ mod reconnect;
 mod session;
 mod session_set;
 mod shared;
+mod timer;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use dialler::Dialler;
-pub(crate) use shared::Shared;
+pub(crate) use shared::{Shared, State};
 use trackmesh_proto::{ClientConfig, CloseReason, Endpoint, Timestamp};
 use trackmesh_transport::read_clock;
 

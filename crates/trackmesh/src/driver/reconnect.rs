@@ -8,7 +8,7 @@ use std::task::Poll;
 use trackmesh_proto::dial::{DialPolicy, StopReason};
 use trackmesh_transport::{Connector, DialEvent};
 
-use super::dialler::{Dialler, Stream};
+use super::dialler::{Connection, Dialler};
 use super::session_set::{SessionSet, StepEvent};
 use super::{Role, Shared};
 use crate::{CloseReason, DialFailure, Error, Timers};
@@ -17,14 +17,14 @@ pub(super) struct Reconnector<R: Role> {
     shared: Arc<Shared<R>>,
     /// Indexed by the policy's targets.
     relays: Vec<Dialler>,
-    connector: Connector<Stream>,
+    connector: Connector<Connection>,
     sessions: SessionSet,
     /// Whether an attempt waits until the client reads its input again.
     awaits_input: bool,
 }
 
 enum TaskEvent {
-    Dial(DialEvent<Stream>),
+    Dial(DialEvent<Connection>),
     Step(StepEvent),
     InputResumed,
 }
@@ -61,8 +61,9 @@ impl<R: Role> Reconnector<R> {
                 }
                 TaskEvent::Step(StepEvent::Established { target }) => {
                     self.connector.handle_established(target);
-                    self.shared.lock().has_connected = true;
-                    self.shared.progress.notify_waiters();
+                    let mut state = self.shared.lock();
+                    state.has_connected = true;
+                    self.shared.unlock_and_wake_application(state);
                 }
                 TaskEvent::Step(StepEvent::Closed { target, reason, was_established, is_standby }) => {
                     self.handle_close(target, reason, was_established, is_standby)
@@ -80,8 +81,9 @@ impl<R: Role> Reconnector<R> {
     async fn receive_event(&mut self) -> TaskEvent {
         let (is_dialling, is_stopped) =
             (self.sessions.len() < self.relays.len(), self.connector.is_stopped());
-        let mut dial_event =
-            std::pin::pin!(self.connector.receive_event(|target| self.relays[target].clone().open_stream()));
+        let mut dial_event = std::pin::pin!(
+            self.connector.receive_event(|target| self.relays[target].clone().open_connection())
+        );
         poll_fn(|context| {
             if !is_stopped && let Poll::Ready(event) = self.sessions.poll_event(context, &self.shared) {
                 return Poll::Ready(TaskEvent::Step(event));
@@ -120,7 +122,8 @@ impl<R: Role> Reconnector<R> {
 /// Releases waiting callers however the task ends, the shutdown of its runtime included.
 impl<R: Role> Drop for Reconnector<R> {
     fn drop(&mut self) {
-        self.shared.lock().terminal_error.get_or_insert(Error::Closed);
-        self.shared.progress.notify_waiters();
+        let mut state = self.shared.lock();
+        state.terminal_error.get_or_insert(Error::Closed);
+        self.shared.unlock_and_wake_application(state);
     }
 }

@@ -1,25 +1,25 @@
 //! One step of the state machine and all its connections, in the call order of [`Endpoint`].
 
-use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
+use smallvec::SmallVec;
 use tokio::task::JoinSet;
-use tokio::time::{Sleep, sleep};
 use trackmesh_proto::{Endpoint, SessionEvent, SessionId, SessionOptions, Timestamp};
-use trackmesh_transport::{read_clock, report_cpu_saturation};
+use trackmesh_transport::{ReadStatus, read_clock, report_cpu_saturation};
 
-use super::dialler::Stream;
-use super::session::{ReadStatus, Session};
+use super::dialler::Connection;
+use super::session::Session;
 use super::shared::State;
+use super::timer::Timer;
 use super::{Role, Shared};
 use crate::{CloseCode, CloseReason};
 
 pub(super) struct SessionSet {
-    sessions: Vec<Session>,
+    /// A relay and one fallback need no allocation of their own, which each step would have to load.
+    sessions: SmallVec<[Session; 2]>,
     /// The connections of closed sessions, which are delivering `CLOSE`.
     shutdowns: JoinSet<()>,
-    timer: Pin<Box<Sleep>>,
+    timer: Timer,
 }
 
 pub(super) enum StepEvent {
@@ -30,7 +30,7 @@ pub(super) enum StepEvent {
 
 impl SessionSet {
     pub fn new() -> Self {
-        Self { sessions: Vec::new(), shutdowns: JoinSet::new(), timer: Box::pin(sleep(Duration::ZERO)) }
+        Self { sessions: SmallVec::new(), shutdowns: JoinSet::new(), timer: Timer::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -42,7 +42,7 @@ impl SessionSet {
         shared: &Shared<R>,
         target: usize,
         relay_count: usize,
-        stream: Stream,
+        connection: Connection,
     ) {
         let options = SessionOptions {
             is_dialler: true,
@@ -51,7 +51,7 @@ impl SessionSet {
             ..SessionOptions::default()
         };
         let id = shared.update(|state, now| state.role.get_endpoint().open_session(now, options));
-        self.sessions.push(Session::new(id, target, stream));
+        self.sessions.push(Session::new(id, target, connection));
     }
 
     /// Either reads one batch from each session or runs the timers, with a write before and after. Then it
@@ -87,7 +87,8 @@ impl SessionSet {
         }
         let mut has_more_work =
             read_status == ReadStatus::Full || !(should_read || state.role.is_input_paused());
-        shared.finish_step(state, now, context, self.timer.as_mut());
+        let deadline = shared.finish_step(state, now, context);
+        self.timer.schedule_wake(context, now, deadline);
 
         for session in &mut self.sessions {
             has_more_work |= session.flush_new_output(context);

@@ -1,25 +1,19 @@
 //! The state that the application and the driver task share. No I/O happens under its lock.
 
-use std::pin::Pin;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::task::{Context, Waker};
-use std::time::Duration;
+use std::task::{Context, Poll, Waker};
 
 use tokio::sync::Notify;
-use tokio::time::Sleep;
 use trackmesh_proto::{Endpoint, SessionId, Timestamp};
-use trackmesh_transport::{read_clock, to_instant};
+use trackmesh_transport::read_clock;
 
 use super::Role;
 use crate::Error;
 
-/// Keeps `Timestamp::MAX`, the deadline of an idle state machine, within the range of `Instant`.
-const MAX_SLEEP_DURATION: Duration = Duration::from_secs(3600);
-
 pub(crate) struct Shared<R> {
     state: Mutex<State<R>>,
     /// Wakes the application's calls of `wait_until`.
-    pub(super) progress: Notify,
+    progress: Notify,
 }
 
 pub(crate) struct State<R> {
@@ -35,9 +29,22 @@ pub(crate) struct State<R> {
     /// The time until which the driver sleeps.
     deadline: Timestamp,
     driver_waker: Option<Waker>,
+    /// Whether a call of `wait_until` has begun to wait since `progress` was last notified.
+    has_waiters: bool,
+    /// That of the one task which receives events. It needs no list of waiters.
+    receiver_waker: Option<Waker>,
 }
 
 impl<R: Role> State<R> {
+    /// Returns the terminal error, or else lets the next progress wake the one task that receives events.
+    pub fn poll_progress(&mut self, context: &Context<'_>) -> Poll<Error> {
+        if let Some(error) = &self.terminal_error {
+            return Poll::Ready(error.clone());
+        }
+        self.receiver_waker.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+        Poll::Pending
+    }
+
     /// Returns whether another session has become writable.
     pub(super) fn collect_writable(&mut self, now: Timestamp) -> bool {
         let old_length = self.writable.len();
@@ -64,6 +71,8 @@ impl<R: Role> Shared<R> {
             is_timeout_due: false,
             deadline: Timestamp::ZERO,
             driver_waker: None,
+            has_waiters: false,
+            receiver_waker: None,
         };
         Self { state: Mutex::new(state), progress: Notify::new() }
     }
@@ -106,40 +115,40 @@ impl<R: Role> Shared<R> {
                 {
                     return result;
                 }
+                state.has_waiters = true;
                 self.progress.notified()
             };
             progress.await;
         }
     }
 
-    /// Ends one step of the driver: unlocks `state`, wakes the application and sets `timer`.
+    /// Ends one step of the driver: unlocks `state` and wakes the application. Returns when the next step is due.
     pub(super) fn finish_step(
         &self,
         mut state: MutexGuard<'_, State<R>>,
         now: Timestamp,
-        context: &mut Context<'_>,
-        mut timer: Pin<&mut Sleep>,
-    ) {
+        context: &Context<'_>,
+    ) -> Timestamp {
         let has_progress = state.role.finish_step(now);
         // The driver is a spawned task, so its waker never changes.
         state.driver_waker.get_or_insert_with(|| context.waker().clone());
-        state.deadline = state.role.get_endpoint().poll_timeout();
-        let deadline = to_instant(state.deadline.min(now + MAX_SLEEP_DURATION)).into();
-        let is_due = state.deadline <= now;
-        state.is_timeout_due = is_due;
-        drop(state);
+        let deadline = state.role.get_endpoint().poll_timeout();
+        (state.deadline, state.is_timeout_due) = (deadline, deadline <= now);
         if has_progress {
+            self.unlock_and_wake_application(state);
+        }
+        deadline
+    }
+
+    pub(super) fn unlock_and_wake_application(&self, mut state: MutexGuard<'_, State<R>>) {
+        let (has_waiters, receiver_waker) =
+            (std::mem::take(&mut state.has_waiters), state.receiver_waker.take());
+        drop(state);
+        if has_waiters {
             self.progress.notify_waiters();
         }
-        if is_due {
-            // The timer would wait for its next tick, up to 1 ms.
-            return context.waker().wake_by_ref();
-        }
-        if timer.deadline() != deadline {
-            timer.as_mut().reset(deadline);
-        }
-        if timer.poll(context).is_ready() {
-            context.waker().wake_by_ref();
+        if let Some(waker) = receiver_waker {
+            waker.wake();
         }
     }
 
