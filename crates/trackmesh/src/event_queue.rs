@@ -35,6 +35,7 @@ pub(crate) trait EventSource: Endpoint + Send + 'static {
 
     fn poll_event(&mut self) -> Option<Self::Event>;
     fn set_input_paused(&mut self, now: Timestamp, is_paused: bool);
+    fn prefetch_state(&mut self) {}
     /// Returns the heap memory that `event` holds.
     fn count_heap_bytes(event: &Self::Event) -> usize;
 }
@@ -98,6 +99,10 @@ impl<S: EventSource> EventQueue<S> {
 impl<S: EventSource> Role for EventQueue<S> {
     fn get_endpoint(&mut self) -> &mut impl Endpoint {
         &mut self.source
+    }
+
+    fn prefetch_state(&mut self) {
+        self.source.prefetch_state();
     }
 
     fn finish_step(&mut self, now: Timestamp) -> bool {

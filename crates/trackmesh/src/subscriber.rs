@@ -186,6 +186,10 @@ impl EventSource for SubscriberCore {
         self.set_input_paused(now, is_paused);
     }
 
+    fn prefetch_state(&mut self) {
+        self.prefetch_state();
+    }
+
     fn count_heap_bytes(event: &Event) -> usize {
         match event {
             Event::Frame(frame) => frame.payload.len(),

@@ -16,7 +16,7 @@ use crate::{Alias, CloseCode, CloseReason, Epoch, Path, Scope, Seq};
 pub(crate) struct InboundTrack {
     pub id: TrackId,
     /// The peer's number for the track.
-    alias: Alias,
+    pub alias: Alias,
     /// The `seq` of the next live record.
     pub next_seq: Seq,
     pub routes: Routes,

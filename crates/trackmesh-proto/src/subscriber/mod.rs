@@ -24,9 +24,11 @@ use self::role::Receiver;
 pub use self::source_states::SourceState;
 use self::subscriptions::Subscriber;
 pub use self::watcher::WatcherCore;
+use crate::cache::prefetch;
 use crate::client::{TokenSizeError, check_token};
 use crate::engine::{Engine, implement_endpoint};
 use crate::status::{Metrics, SessionStatus};
+use crate::timer::Timer;
 use crate::wire::Edit;
 use crate::{ClientConfig, Epoch, Path, Prefix, PrefixSet, Scope, Timestamp};
 
@@ -128,7 +130,22 @@ impl SubscriberCore {
     /// Returns the oldest unread event. It only pops a queue, so it needs no other driver step.
     #[inline]
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.0.role.get_consumer_mut().queue.events.pop_front()
+        self.0.role.get_consumer_mut().queue.pop_event()
+    }
+
+    /// Starts to load what the next input needs into the CPU cache, and changes nothing. With thousands of subscribers on a
+    /// thread, all of it has been evicted since the last input, and a miss at each use would take most of the time.
+    pub fn prefetch_state(&mut self) {
+        prefetch(self);
+        let Engine { node, role, .. } = &mut self.0;
+        role.get_inbound_tracks().prefetch_links();
+        role.client
+            .get_primary()
+            .and_then(|slot| node.sessions.get(slot))
+            .inspect(|session| prefetch(*session));
+        std::hint::black_box(node.context.timer_table.get(Timer::Heartbeat));
+        role.get_consumer_mut().prefetch_subscriptions();
+        role.get_inbound_tracks().prefetch_tracks();
     }
 
     /// Tells the state machine that the driver has stopped reading the socket because the

@@ -24,6 +24,9 @@ use crate::{ClientOptions, Error};
 pub(crate) trait Role: Send + 'static {
     fn get_endpoint(&mut self) -> &mut impl Endpoint;
 
+    /// Begins one step of the driver, whose state may have left the CPU cache.
+    fn prefetch_state(&mut self) {}
+
     /// Ends one step of the driver. Returns whether a waiting application may be able to continue.
     fn finish_step(&mut self, now: Timestamp) -> bool;
 

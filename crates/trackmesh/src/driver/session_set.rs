@@ -58,6 +58,7 @@ impl SessionSet {
     /// yields, so that the application gets the events.
     pub fn poll_event<R: Role>(&mut self, context: &mut Context<'_>, shared: &Shared<R>) -> Poll<StepEvent> {
         let mut state = shared.lock();
+        state.role.prefetch_state();
         let now = read_clock();
         report_cpu_saturation(state.role.get_endpoint(), now);
         let should_read = !(state.role.is_input_paused() || state.is_timeout_due);

@@ -2,8 +2,10 @@
 
 mod input;
 mod overdue;
+mod prefetch;
 mod shares;
 
+pub(super) use self::prefetch::MAX_PREFETCHED_TRACK_COUNT;
 use crate::CloseReason;
 use crate::GapReason;
 use crate::Prefix;
