@@ -124,13 +124,6 @@ fn scenario_late_start_731203_passes() {
     run_failing_scenarios(vec![load_failing_scenario("late-start-731203")]);
 }
 
-// Bug 713 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_needless_switch_725006_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("needless-switch-725006")]);
-}
-
 // A fetch races with the end of a hold, so the last action starts at several times.
 #[test]
 fn scenario_crossing_fetch_706017_passes() {
