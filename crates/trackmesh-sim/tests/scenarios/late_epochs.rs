@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_proto::{ClientConfig, Timestamp};
+use trackmesh_proto::{ClientConfig, Event, Timestamp};
 
 use crate::common::*;
 use crate::fixtures::*;
@@ -178,6 +178,43 @@ fn tail_of_a_lost_epoch_arrives_beside_a_backup_that_was_stalled() {
         }
         finish_tracks(simulation)?;
         Reception::new(simulation, viewer, track)?.check_complete()
+    });
+}
+
+#[test]
+fn tail_of_a_lost_epoch_is_not_the_last_frame_after_newer_ones() {
+    let cases = iproduct!([Break::Silent, Break::Reset], [2_700, 3_200].map(millis), [false, true]);
+    run_cases(cases, |simulation, &(kind, resume_delay, has_next_frame)| {
+        let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+        simulation.publish_track(backup, "/league/audio", TrackPattern::VIDEO);
+        let backup_track = publish_camera(simulation, backup);
+        simulation.run_for(seconds(1))?;
+        let track = publish_camera(simulation, main);
+        simulation.run_for(seconds(3))?;
+        simulation.set_frozen(backup, true);
+        simulation.run_for(seconds(1))?;
+        let cut_time = simulation.world.now();
+        kind.inject(&mut simulation.world, [main, main_origin]);
+        simulation.run_for(seconds(2))?;
+        simulation.end_track(track);
+        simulation.run_until(cut_time + resume_delay)?;
+        simulation.set_frozen(backup, false);
+        simulation.run_for(millis(600))?;
+        simulation.set_track_frozen(backup_track, true);
+        simulation.run_until(cut_time + seconds(4))?;
+        kind.repair(&mut simulation.world, [main, main_origin]);
+        simulation.run_for(seconds(6))?;
+        simulation.set_track_frozen(backup_track, !has_next_frame);
+        finish_tracks(simulation)?;
+
+        let backup_epoch = simulation.oracle.history.get_publication(backup_track).epoch;
+        let epochs = iter_events(simulation, viewer).filter_map(|event| match event {
+            Event::Frame(frame) if frame.track.as_str() == CAMERA => Some(frame.epoch),
+            _ => None,
+        });
+        ensure!(epochs.last() == Some(backup_epoch), "the last frame is from the tail");
+        let reception = Reception::new(simulation, viewer, track)?;
+        if has_next_frame { reception.check_complete() } else { reception.check_losses_reported() }
     });
 }
 

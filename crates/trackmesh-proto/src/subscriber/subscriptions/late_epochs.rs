@@ -7,7 +7,7 @@ use super::{REVIEW_INTERVAL, Subscriber};
 use crate::context::Context;
 use crate::store::TrackId;
 use crate::subscriber::delivery::Delivery;
-use crate::subscriber::epochs::Progress;
+use crate::subscriber::epochs::{Progress, Subscription};
 use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::timer::Timer;
 use crate::wire::JoinPoint;
@@ -66,6 +66,50 @@ impl Subscriber {
             self.has_unreplaced_tail(now, inbound_tracks, *tail) && follows_concurrent_epoch(*tail)
         });
         tail.is_some_and(|tail| self.try_insert_epoch(context, inbound_tracks, current, tail))
+    }
+
+    /// Returns whether the tail of the lost epoch `id` waits for a new record of `current`, which then follows it.
+    /// Otherwise an idle track would stop at an older state than one that it has delivered.
+    pub(super) fn try_defer_tail(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        current: TrackId,
+        id: TrackId,
+    ) -> bool {
+        let Progress::Lost(delivery) = &self.subscriptions[&id].progress else { return false };
+        let (track, seqs) = (&inbound_tracks[id], delivery.get_cursor()..inbound_tracks[id].join.seq);
+        let is_outdated =
+            self.subscriptions[&current].get_delivered_until() > track.get_join_time(context.now);
+        self.get_subscription(id).awaits_next_record = is_outdated;
+        if is_outdated {
+            if inbound_tracks.has_prefetch_capacity(context) {
+                inbound_tracks.fetch_range(context, id, seqs);
+            }
+            context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
+        }
+        is_outdated
+    }
+
+    /// Precedes the delivery of the records of epoch `id` that have just arrived, and inserts a tail that waits for them.
+    pub(super) fn check_waiting_tail(
+        &mut self,
+        context: &mut Context,
+        inbound_tracks: &mut InboundTracks,
+        id: TrackId,
+    ) {
+        let has_live_record = self.subscriptions.get(&id).is_some_and(|subscription| {
+            matches!(&subscription.progress, Progress::Delivering(delivery) if delivery.has_live_record(&inbound_tracks[id]))
+        });
+        if has_live_record
+            && !inbound_tracks[id].is_ended
+            && let Some(tail) = self.get_epochs(inbound_tracks, id).find_first_queued()
+            && let Subscription { progress: Progress::Lost(_), awaits_next_record: true, .. } =
+                self.subscriptions[&tail]
+        {
+            self.get_subscription(tail).awaits_next_record = false;
+            self.try_insert_epoch(context, inbound_tracks, Some(id), tail);
+        }
     }
 
     /// Switches from `current` to the ended epoch `id` and back, in one step. Returns false while its records are fetched.

@@ -466,7 +466,8 @@ impl Subscriber {
                 progress => matches!(progress, Progress::Due(_)),
             }
         {
-            return self.try_insert_epoch(context, inbound_tracks, Some(current), id);
+            return !self.try_defer_tail(context, inbound_tracks, current, id)
+                && self.try_insert_epoch(context, inbound_tracks, Some(current), id);
         }
         if is_concurrent {
             self.get_subscription(id).progress.deselect_epoch();
