@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::buffer::prefetch;
 use super::reader::LogReader;
 use super::segment::{CachedRecord, Segment, SegmentWriter, Stamp, TrackStatus};
+use crate::limits::MAX_FRAGMENT_BYTES;
 use crate::wire::{JoinPoint, Record};
 use crate::{Seq, Timestamp};
 
@@ -18,6 +19,9 @@ const MAX_RATE_SEGMENTS: usize = 64;
 const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Until a second keyframe is due, the first is spread over this time, and adds at most a quarter to the rate.
 const GROUP_DURATION: Duration = Duration::from_secs(2);
+
+/// The size of a record is estimated from this many segments, since one may hold only a keyframe.
+const SIZE_SEGMENT_COUNT: usize = 4;
 
 /// Disjoint segments in ascending order of `seq`. Holes are filled by repairs (D5).
 #[derive(Debug, Default)]
@@ -252,12 +256,12 @@ impl Log {
             .unwrap_or(Duration::MAX)
     }
 
-    /// Returns how many records of the size of the newest ones take `byte_count`.
-    pub fn estimate_record_count(&self, byte_count: usize) -> u64 {
-        self.segments.back().map_or(u64::MAX, |segment| {
-            (segment.seqs().end - segment.seqs().start).saturating_mul(byte_count as u64)
-                / segment.count_bytes_since(Timestamp::ZERO) as u64
-        })
+    /// Returns the mean size of the records of the newest segments, or the largest size if there are none.
+    pub fn estimate_record_bytes(&self) -> usize {
+        let segments = self.segments.iter().rev().take(SIZE_SEGMENT_COUNT);
+        let byte_count = segments.clone().map(|segment| segment.count_used_bytes()).sum::<usize>();
+        let record_count = segments.map(|segment| segment.count_records()).sum();
+        byte_count.checked_div(record_count).unwrap_or(MAX_FRAGMENT_BYTES)
     }
 
     pub fn count_records(&self) -> usize {

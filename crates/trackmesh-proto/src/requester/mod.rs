@@ -29,9 +29,6 @@ use crate::store::{EntryId, Gaps, Readers, TrackId, TrackMap, TrackStore};
 use crate::wire::{Edit, Resume, TrackMessage};
 use crate::{Alias, CloseReason, Limits, Path, Prefix, PrefixSet, Scope, Seq};
 
-/// Bounds a fetch while the cache is over budget.
-const MAX_FETCH_RECORDS_UNDER_PRESSURE: u64 = 256;
-
 #[derive(Debug)]
 pub(crate) struct Requester {
     slot: Slot,
@@ -191,7 +188,7 @@ impl Requester {
     pub fn request_records(
         &mut self,
         context: &mut Context,
-        store: &TrackStore,
+        store: &mut TrackStore,
         id: TrackId,
         scope: Scope,
         seqs: Range<Seq>,
@@ -207,16 +204,13 @@ impl Requester {
             inbound.next_seq.max(store.get_fetchable_end(id))
         };
         let end = seqs.end.min(next_seq).min(store[id].log.find_next_cached(seqs.start).unwrap_or(Seq::MAX));
-        let is_under_pressure = store.has_evicted_unread_records();
-        // The answer may be evicted before use, so it must fit in a small part of the cache.
-        let count_records = || {
-            store[id]
-                .log
-                .estimate_record_count(context.limits.cache_bytes / 8)
-                .clamp(1, MAX_FETCH_RECORDS_UNDER_PRESSURE)
-        };
-        let fetch_end = if is_under_pressure { end.min(seqs.start + count_records()) } else { end };
-        if self.fetches.request(id, scope, seqs.start..fetch_end) {
+        let is_under_pressure = store.paces_fetches();
+        let first_seqs =
+            if is_under_pressure { store.limit_fetch(context, id, seqs.start..end) } else { seqs.start..end };
+        if self.fetches.request(id, scope, first_seqs.clone()) {
+            if is_under_pressure {
+                store.reserve_fetch(context.now, id, first_seqs);
+            }
             context.urgent.push(self.slot);
             // With one hole for each round trip, the later ones would expire.
             let later_holes = store[id].log.iter_holes().skip_while(|hole| hole.start < end);

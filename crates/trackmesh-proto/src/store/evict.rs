@@ -8,6 +8,7 @@
 //! - Any other endpoint can fetch again. It evicts whole backlogs in rotation, which frees space for those fetches.
 
 use crate::store::Eviction;
+use std::ops::Range;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -28,7 +29,15 @@ const SAMPLE_LENGTH: usize = 64;
 /// When this many tracks have had only protected records, protection gives way although others may have more.
 const MAX_PROTECTED_COUNT: usize = 2048;
 /// Freeing this much takes about as long as [`Work::Read`].
-const BYTES_PER_READ: usize = 256;
+const BYTES_PER_READ: usize = 1024;
+/// An eviction frees this much below the limit, if the cache is large enough.
+const MIN_MARGIN_BYTES: usize = 1 << 20;
+/// The margin is at most this fraction of the cache.
+const MARGIN_DIVISOR: usize = 16;
+/// Each track and each segment that a step examines adds this to the margin of the steps after it. That many bytes take
+/// several times longer to receive, so a search costs a bounded share of the time between two evictions.
+const MARGIN_BYTES_PER_TRACK: usize = 8 * 1024;
+const MARGIN_BYTES_PER_SEGMENT: usize = 1024;
 
 /// Bounds the work for one hole of a track, which grows with the number of its other holes.
 const MAX_HOLE_COUNT: usize = 512;
@@ -80,6 +89,10 @@ pub(super) struct Evictor {
     /// Each [`Protection`] has its own, or cheaper evictions would keep moving it to the same track.
     next_indexes: [u32; 6],
     has_evicted_unread_records: bool,
+    /// The same for the previous sweep.
+    had_evicted_unread_records: bool,
+    /// What the current eviction must free to amortise its search.
+    search_bytes: usize,
     /// Whether the current eviction has found a hole between a reader and its unread records.
     has_unread_hole: bool,
     pub newest_evicted_write: Option<Timestamp>,
@@ -91,7 +104,8 @@ impl Evictor {
     }
 
     pub fn finish_sweep(&mut self, limits: &Limits) {
-        (self.max_group_bytes, self.has_evicted_unread_records) = (limits.max_group_bytes, false);
+        self.max_group_bytes = limits.max_group_bytes;
+        self.had_evicted_unread_records = std::mem::take(&mut self.has_evicted_unread_records);
     }
 }
 
@@ -115,6 +129,11 @@ impl TrackStore {
         self.evictor.has_evicted_unread_records
     }
 
+    /// Returns whether fetches are subject to [`Self::limit_fetch`].
+    pub fn paces_fetches(&self) -> bool {
+        self.evictor.has_evicted_unread_records || self.evictor.had_evicted_unread_records
+    }
+
     /// Returns whether a record that was written at or after `time` has expired or been evicted.
     pub fn has_evicted_since(&self, time: Timestamp) -> bool {
         self.evictor.newest_evicted_write >= Some(time)
@@ -127,8 +146,7 @@ impl TrackStore {
         // The cache does not grow while it is above a lowered limit.
         self.evictor.max_bytes = self.evictor.max_bytes.min(self.cache_bytes).max(max_bytes);
         if self.cache_bytes > max_bytes {
-            // The margin amortises the steps that free nothing.
-            let is_done = self.evict_until(context, readers, max_bytes - (max_bytes / 16).min(1 << 20));
+            let is_done = self.evict_below(context, readers, max_bytes);
             self.evictor.max_bytes = if is_done { self.cache_bytes.max(max_bytes) } else { max_bytes };
             self.schedule_eviction(context);
         }
@@ -151,9 +169,13 @@ impl TrackStore {
 
     /// Returns false if nothing more can be evicted.
     #[cold]
-    fn evict_until(&mut self, context: &mut Context, readers: &impl Readers, target_bytes: usize) -> bool {
-        self.evictor.has_unread_hole = false;
-        if !readers.can_refetch_records() && self.trim_open_groups(target_bytes) {
+    fn evict_below(&mut self, context: &mut Context, readers: &impl Readers, max_bytes: usize) -> bool {
+        (self.evictor.has_unread_hole, self.evictor.search_bytes) = (false, 0);
+        // The margin amortises the steps that free too little.
+        let compute_target = |search_bytes: usize| {
+            max_bytes - search_bytes.max(MIN_MARGIN_BYTES).min(max_bytes / MARGIN_DIVISOR)
+        };
+        if !readers.can_refetch_records() && self.trim_open_groups(compute_target(0)) {
             return true;
         }
         for (tier, protection) in STEPS {
@@ -161,6 +183,7 @@ impl TrackStore {
                 continue;
             }
             self.evictor.has_evicted_unread_records |= protection > Protection::UnreadRecords;
+            let target_bytes = compute_target(self.evictor.search_bytes);
             let step =
                 &mut Step { protection, target_bytes, budget: WorkBudget::default(), protected_count: 0 };
             let (mut drawn_count, mut bytes_before_pass) = (0, self.cache_bytes);
@@ -228,6 +251,7 @@ impl TrackStore {
     ) -> bool {
         context.statistics.add(Counter::EvictionVisits, ids.len() as u64);
         step.budget.spend(Work::Visit, ids.len() / 4);
+        self.evictor.search_bytes += ids.len() * MARGIN_BYTES_PER_TRACK;
         let is_first_step = step.protection == Protection::UnreadRecords;
         let loses_records = !is_first_step && !readers.can_refetch_records();
         if !readers.can_refetch_records() && self.trim_sample(step, ids) {
@@ -235,8 +259,8 @@ impl TrackStore {
         }
         let find_oldest_write = |id: TrackId| {
             let track = &self.tracks[id.index()];
-            let mut filter =
-                loses_records.then(|| SegmentFilter::new(context, readers, id, track, step.protection));
+            let mut filter = loses_records
+                .then(|| SegmentFilter::new(context, readers, id, track, Range::default(), step.protection));
             let mut segments = track.log.iter_segments();
             segments
                 .find(|segment| filter.as_mut().is_none_or(|filter| !filter.check_protected(segment)))
@@ -312,11 +336,19 @@ impl TrackStore {
         if track.log.get_first_arrival().is_none_or(|arrival| context.now < arrival + age_limit) {
             return 0;
         }
-        let mut filter = SegmentFilter::new(context, readers, id, track, protection);
+        let mut filter = SegmentFilter::new(
+            context,
+            readers,
+            id,
+            track,
+            self.fetch_budget.get_reserved_seqs(id),
+            protection,
+        );
         let freed_bytes = track.log.retain(|segment| {
             if quota_bytes == 0 || context.now < segment.first_arrival() + age_limit {
                 return Retention::KeepRest;
             }
+            self.evictor.search_bytes = self.evictor.search_bytes.saturating_add(MARGIN_BYTES_PER_SEGMENT);
             if filter.check_protected(segment) || context.now < segment.get_last_write() + age_limit {
                 return Retention::Keep;
             }

@@ -67,6 +67,7 @@ impl TrackStore {
         self.approach_lowered_limit(context, readers);
         self.update_tier(id);
         self.measure_rate(context.now, id);
+        self.expire_reservation(context.now, readers, id);
         // The request of a reader that returns within retention needs a redial, routes and edits to arrive.
         let recovery_time = if readers.may_serve_recovery() {
             context.timers.get_max_recovery_time()
@@ -122,6 +123,7 @@ impl TrackStore {
         self.first_allowed_to_clients.remove(&id);
         self.pending_lifts.remove(&id);
         self.sought_ends.remove(&id);
+        self.fetch_budget.release(id);
         self.index.remove_key(Scope::ANY, &(track.path, id));
         if self.tracks.is_empty() {
             (self.tracks, self.index, self.epochs, self.sweep_index) = Default::default();

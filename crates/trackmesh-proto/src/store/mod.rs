@@ -5,6 +5,7 @@ mod epoch_start;
 mod epochs;
 mod evict;
 mod expire;
+mod fetch_budget;
 mod gaps;
 mod index;
 mod protection;
@@ -30,6 +31,7 @@ pub(crate) use self::epochs::PathId;
 use self::evict::Evictor;
 pub(crate) use self::evict::Readers;
 pub(crate) use self::expire::Usage;
+use self::fetch_budget::FetchBudget;
 pub(crate) use self::gaps::Gaps;
 pub(crate) use self::index::{TrackIndex, TrackKey, to_key_range};
 pub use self::shortfall::CacheShortfall;
@@ -80,6 +82,7 @@ pub(crate) struct TrackStore {
     /// The highest `start` of a `POSITION` that was beyond `known_end`, which a held route does not advance.
     sought_ends: BTreeMap<TrackId, Seq>,
     evictor: Evictor,
+    fetch_budget: FetchBudget,
     /// The next track that the sweep visits.
     sweep_index: usize,
 }
@@ -104,6 +107,7 @@ impl TrackStore {
             pending_lifts: BTreeMap::new(),
             sought_ends: BTreeMap::new(),
             evictor,
+            fetch_budget: FetchBudget::default(),
             sweep_index,
         }
     }

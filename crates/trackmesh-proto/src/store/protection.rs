@@ -1,6 +1,7 @@
 //! Which segments of a track one step of eviction spares (D1).
 
 use std::iter::Peekable;
+use std::ops::Range;
 
 use super::evict::get_max_bytes;
 use super::{Readers, Track, TrackId};
@@ -36,6 +37,10 @@ pub(super) struct SegmentFilter {
     /// The readers' positions after the last checked segment, in ascending order.
     cursors: Peekable<std::vec::IntoIter<Seq>>,
     is_after_cursor: bool,
+    /// The answer to a paced fetch, which has its own share of the cache.
+    reserved_seqs: Range<Seq>,
+    /// The lowest position of any reader.
+    min_cursor: Seq,
     /// The end and the size of the records that follow the last cursor without a hole.
     contiguous_end: Option<Seq>,
     contiguous_bytes: usize,
@@ -50,6 +55,7 @@ impl SegmentFilter {
         readers: &impl Readers,
         id: TrackId,
         track: &Track,
+        reserved_seqs: Range<Seq>,
         protection: Protection,
     ) -> Self {
         let (limits, mut cursors) = (&context.limits, Vec::new());
@@ -70,6 +76,8 @@ impl SegmentFilter {
             is_ended: track.is_ended,
             kept_since: keeps_new_records
                 .then(|| context.now.saturating_sub(context.timers.unusable_timeout)),
+            reserved_seqs: if protection == Protection::EndRecord { Range::default() } else { reserved_seqs },
+            min_cursor: cursors.first().copied().unwrap_or(Seq::MAX),
             cursors: cursors.into_iter().peekable(),
             is_after_cursor: false,
             contiguous_end: None,
@@ -109,6 +117,8 @@ impl SegmentFilter {
         };
         self.has_unread_hole |= self.is_after_cursor && self.contiguous_end.is_none();
         is_needed
+            || (seqs.start < self.reserved_seqs.end
+                && seqs.end > self.reserved_seqs.start.max(self.min_cursor))
             || self.kept_since.is_some_and(|time| segment.get_last_write() > time)
             || (self.keeps_open_group && seqs.end > self.join_seq)
             || (self.is_ended && seqs.contains(&self.join_seq))

@@ -330,7 +330,13 @@ impl InboundTracks {
             Repair::Fetch(slot, scope) => (slot, scope),
             Repair::CacheMiss(gap) => return Some(gap.clone()),
         };
-        find_requester(&mut self.links, slot).ok()?.request_records(context, &self.store, id, scope, seqs);
+        find_requester(&mut self.links, slot).ok()?.request_records(
+            context,
+            &mut self.store,
+            id,
+            scope,
+            seqs,
+        );
         None
     }
 
