@@ -200,7 +200,13 @@ fn compute_layout(capacity: usize) -> Layout {
 /// Starts to load `value` into the CPU cache, and does not wait for it.
 #[inline(always)]
 pub(crate) fn prefetch<T>(value: &T) {
-    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of::<T>());
+    let start = std::ptr::from_ref(value).cast();
+    // A value that is as small as its alignment is in one cache line.
+    if size_of::<T>() <= align_of::<T>() {
+        prefetch_address(start)
+    } else {
+        prefetch_bytes(start, size_of::<T>())
+    }
 }
 
 #[inline(always)]

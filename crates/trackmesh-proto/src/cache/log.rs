@@ -9,7 +9,7 @@ use super::buffer::prefetch;
 use super::reader::LogReader;
 use super::segment::{CachedRecord, Segment, SegmentWriter, Stamp, TrackStatus};
 use crate::limits::MAX_FRAGMENT_BYTES;
-use crate::wire::{JoinPoint, Record};
+use crate::wire::{Chunk, JoinPoint, Record};
 use crate::{Seq, Timestamp};
 
 /// A bit rate is measured over three groups of video, but over a bounded number of segments.
@@ -25,6 +25,7 @@ const SIZE_SEGMENT_COUNT: usize = 4;
 
 /// Disjoint segments in ascending order of `seq`. Holes are filled by repairs (D5).
 #[derive(Debug, Default)]
+#[repr(C)]
 pub(crate) struct Log {
     segments: VecDeque<OwnedSegment>,
     /// The last of `segments`, so that the path of a live record does not load that list.
@@ -168,16 +169,53 @@ impl Log {
             }
             _ => {}
         }
-        let segment = Arc::new(writer.allocate(seq, record, arrival, previous.map(Arc::as_ref)));
-        writer.append(&segment, record, stamp);
-        if !is_head {
-            segment.seal(Weak::new());
-        }
-        previous.inspect(|previous| previous.seal(Arc::downgrade(&segment)));
+        let segment = writer.start_segment(seq, record, stamp, previous.map(Arc::as_ref), is_head);
         let allocated_bytes = segment.count_allocated_bytes();
         self.segments.insert(index, OwnedSegment { first_seq: seq, segment });
         self.update_newest();
         Some(allocated_bytes)
+    }
+
+    /// Appends the records of a live `chunk` that has no end record. Readers see them at once, and the log changes only
+    /// through atomics. [`Self::adopt_segment`] must follow for each segment that this adds to `new_segments`.
+    ///
+    /// `get_status` gets the last status and the time of the last append. Returns the `seq` after the records, or
+    /// `None` if the log has no segment that the live stream continues.
+    #[inline]
+    pub fn append_chunk(
+        &self,
+        (writer, new_segments): (&mut SegmentWriter, &mut VecDeque<Arc<Segment>>),
+        now: Timestamp,
+        chunk: &Chunk<'_>,
+        get_status: impl FnOnce(TrackStatus, Timestamp) -> TrackStatus,
+    ) -> Option<Seq> {
+        let mut unadopted_segment;
+        let mut segment = self.newest.as_deref()?;
+        while segment.is_sealed() {
+            unadopted_segment = segment.get_next()?;
+            segment = &unadopted_segment;
+        }
+        let stamp =
+            Stamp { now, arrival: now, status: get_status(segment.get_status(), segment.get_last_write()) };
+        let mut seq = segment.seqs().end;
+        for record in chunk.iter_records() {
+            if segment.can_append(seq, &record, now) {
+                writer.append(segment, &record, stamp);
+            } else {
+                new_segments.push_back(writer.start_segment(seq, &record, stamp, Some(segment), true));
+                segment = new_segments.back().expect("it was just added");
+            }
+            seq += 1;
+        }
+        Some(seq)
+    }
+
+    /// Makes a segment from [`Self::append_chunk`] the newest, and returns its allocated bytes.
+    pub fn adopt_segment(&mut self, segment: Arc<Segment>) -> usize {
+        let allocated_bytes = segment.count_allocated_bytes();
+        self.newest = Some(segment.clone());
+        self.segments.push_back(OwnedSegment { first_seq: segment.get_first_seq(), segment });
+        allocated_bytes
     }
 
     #[inline]
@@ -278,6 +316,12 @@ impl Log {
             .iter()
             .find(|segment| segment.get_last_write() >= since)
             .map(|segment| segment.seqs().start)
+    }
+
+    /// Prefetches what [`Self::prefetch_newest`] reads.
+    #[inline]
+    pub fn prefetch_newest_pointer(&self) {
+        prefetch(&self.newest);
     }
 
     /// Prefetches what [`Self::prefetch_tail`] reads.

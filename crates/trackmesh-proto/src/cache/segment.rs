@@ -105,8 +105,27 @@ impl SegmentWriter {
         Self { token: WriteToken::default(), max_segment_bytes }
     }
 
+    /// Returns a segment that starts with `record`, and links `previous` to it. It is sealed unless the record `is_head`.
+    #[inline(never)]
+    pub(super) fn start_segment(
+        &mut self,
+        seq: Seq,
+        record: &Record<'_>,
+        stamp: Stamp,
+        previous: Option<&Segment>,
+        is_head: bool,
+    ) -> Arc<Segment> {
+        let segment = Arc::new(self.allocate(seq, record, stamp.arrival, previous));
+        self.append(&segment, record, stamp);
+        if !is_head {
+            segment.seal(Weak::new());
+        }
+        previous.inspect(|previous| previous.seal(Arc::downgrade(&segment)));
+        segment
+    }
+
     /// Allocates a segment with capacity for `record`, sized from the rate at which `previous` filled.
-    pub(super) fn allocate(
+    fn allocate(
         &mut self,
         seq: Seq,
         record: &Record<'_>,
@@ -136,7 +155,7 @@ impl SegmentWriter {
         contents.entries.iter().rev().for_each(|entry| appender.push_entry(*entry));
         appender.publish();
         let copy = Segment::new(buffer, segment.first_seq, segment.first_arrival);
-        copy.store_stamp(segment.get_last_write(), TrackStatus::decode(segment.status.load(Relaxed)));
+        copy.store_stamp(segment.get_last_write(), segment.get_status());
         segment.next.get().inspect(|next| copy.seal(Weak::clone(next)));
         Some(copy)
     }
@@ -202,6 +221,11 @@ impl Segment {
     #[inline]
     pub fn get_last_write(&self) -> Timestamp {
         Timestamp::from_micros(self.written_at_micros.load(Relaxed))
+    }
+
+    #[inline]
+    pub(super) fn get_status(&self) -> TrackStatus {
+        TrackStatus::decode(self.status.load(Relaxed))
     }
 
     /// Tells readers that the live stream continues in `next`, or if that is dangling, that they must ask the log.
@@ -353,7 +377,7 @@ impl<'a> CachedRecord<'a> {
     #[inline]
     #[allow(dead_code, reason = "for the pull of live records")]
     pub fn get_status(self) -> TrackStatus {
-        TrackStatus::decode(self.segment.status.load(Relaxed))
+        self.segment.get_status()
     }
 
     /// Returns this record and those after it in the same group, segment and chunk. The run ends after

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::{Engine, Role};
 use crate::budget::{Work, WorkBudget};
 use crate::slot::Slot;
 use crate::statistics::Counter;
+use crate::store::{InboundChunk, PREFETCH_LENGTH};
 use crate::timer::Timer;
 use crate::wire::TrackMessage;
-use crate::wire::{Chunk, Hello, Message, SessionMessage};
+use crate::wire::{Chunk, Hello, Message, Reader, SessionMessage};
 use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
 /// A partial message is extended in steps that start at this size and double.
@@ -136,13 +139,13 @@ impl<R: Role> Engine<R> {
                 input = &input[extension_bytes..];
             }
         }
-        let mut prefetched = 0..0;
         while self.node.find_slot(id).is_some() {
             if !self.node.context.budget.has_capacity() {
                 return Ok(input);
             }
-            if prefetched.next().is_none() {
-                prefetched = 1..self.role.prefetch_records(slot, input);
+            if let chunk_bytes @ 1.. = self.handle_chunks(id, input)? {
+                input = &input[chunk_bytes..];
+                continue;
             }
             let Some((message, length)) = Message::decode(input)? else {
                 partial.extend_from_slice(input);
@@ -153,6 +156,40 @@ impl<R: Role> Engine<R> {
             input = &input[length..];
         }
         Ok(&[])
+    }
+
+    /// Handles a batch of the whole chunks at the start of `input`, and returns the bytes that it has consumed.
+    #[inline]
+    fn handle_chunks(&mut self, id: SessionId, input: &[u8]) -> Result<usize, Close> {
+        let (slot, mut reader) = (Slot::from(id), Reader::new(input));
+        let mut batch = SmallVec::<[InboundChunk<'_>; PREFETCH_LENGTH]>::new();
+        while batch.len() < PREFETCH_LENGTH
+            && let Some(chunk) = InboundChunk::decode(&mut reader)
+        {
+            batch.push(chunk);
+        }
+        if batch.is_empty() {
+            return Ok(0);
+        }
+        self.role.resolve_chunks(slot, &mut batch);
+        let mut count = 0;
+        while let Some(first) = batch.get(count)
+            && self.node.find_slot(id).is_some()
+            && self.node.context.budget.has_capacity()
+        {
+            let appended_count = self.role.append_chunks(&mut self.node.context, slot, &batch[count..]);
+            if appended_count == 0 {
+                self.role.handle_chunk(
+                    &mut self.node.context,
+                    slot,
+                    &first.chunk,
+                    first.encoded_bytes as usize,
+                )?;
+            }
+            count += appended_count.max(1);
+            self.dispatch_events();
+        }
+        Ok(batch[..count].iter().map(|chunk| chunk.encoded_bytes as usize).sum())
     }
 
     #[inline]

@@ -11,6 +11,7 @@ use crate::requester::Requester;
 use crate::responder::Responder;
 use crate::session::Session;
 use crate::slot::Slot;
+use crate::store::InboundChunk;
 use crate::store::TrackStore;
 use crate::timer::Timer;
 use crate::wire::{Hello, SessionMessage, TrackMessage};
@@ -63,8 +64,11 @@ pub(crate) trait Role {
     /// Continues the work that must precede further input. It leaves some only if the work budget is spent.
     fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason>;
 
-    /// Loads the state for the records at the start of `input` into the CPU cache, and returns how many.
-    fn prefetch_records(&self, _slot: Slot, _input: &[u8]) -> usize {
+    /// Prepares a batch of `chunks` for [`Self::append_chunks`], and loads their state into the CPU cache.
+    fn resolve_chunks(&self, _slot: Slot, _chunks: &mut [InboundChunk<'_>]) {}
+
+    /// Handles the leading `chunks` that need no [`Self::handle_chunk`], and returns their number.
+    fn append_chunks(&mut self, _context: &mut Context, _slot: Slot, _chunks: &[InboundChunk<'_>]) -> usize {
         0
     }
 

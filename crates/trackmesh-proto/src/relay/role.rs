@@ -25,6 +25,7 @@ use crate::responder::Responder;
 use crate::routing::{Router, RoutingEvent};
 use crate::session::Session;
 use crate::slot::{Slot, SlotTable};
+use crate::store::InboundChunk;
 use crate::store::TrackStore;
 use crate::timer::Timer;
 use crate::wire::{Edit, Hello, QueryBody, SessionMessage, TrackMessage};
@@ -423,8 +424,14 @@ impl Role for Relay {
     }
 
     #[inline]
-    fn prefetch_records(&self, slot: Slot, input: &[u8]) -> usize {
-        self.forwarder.prefetch_records(slot, input)
+    fn resolve_chunks(&self, slot: Slot, chunks: &mut [InboundChunk<'_>]) {
+        self.forwarder.resolve_chunks(slot, chunks);
+    }
+
+    #[inline]
+    fn append_chunks(&mut self, context: &mut Context, slot: Slot, chunks: &[InboundChunk<'_>]) -> usize {
+        let is_allowed = self.origin_tracks.expired_publishers.check_session(slot).is_ok();
+        if is_allowed { self.forwarder.append_chunks(context, slot, chunks) } else { 0 }
     }
 
     #[inline]

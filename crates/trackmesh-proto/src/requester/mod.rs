@@ -1,6 +1,7 @@
 //! The end of one session direction that owns the interest set: it sends edits and fetches, and
 //! puts the routes and records that it receives into a [`TrackStore`] (E1 to E6, D2 to D5).
 
+mod appends;
 mod edit_queue;
 mod fetches;
 mod markers;
@@ -15,10 +16,11 @@ use std::collections::VecDeque;
 use std::ops::{Index, Range};
 use std::time::Duration;
 
+pub(crate) use self::appends::PrefetchStage;
 use self::edit_queue::EditQueue;
 use self::fetches::Fetches;
 use self::markers::InboundCut;
-pub(crate) use self::records::{PrefetchStage, ReceivedRecord};
+pub(crate) use self::records::ReceivedRecord;
 pub(crate) use self::repair::{Repair, select_repair};
 pub(crate) use self::routes::InboundTrack;
 use crate::batch::Batch;

@@ -8,12 +8,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::{Requester, RequesterEvent};
-use crate::cache::prefetch;
 use crate::context::Context;
 use crate::limits::MAX_SEQ;
 use crate::statistics::Counter;
-use crate::store::{EntryId, PREFETCH_LENGTH, TrackId, TrackStore};
-use crate::wire::{GapRange, Reader, Record};
+use crate::store::{ChunkDelays, EntryId, TrackId, TrackStore};
+use crate::wire::{GapRange, Record};
 use crate::{Alias, CloseReason, FetchId, Seq, Timestamp};
 
 /// Where a received record belongs.
@@ -24,15 +23,6 @@ pub(crate) struct ReceivedRecord {
     pub is_repair: bool,
     /// False if the store already had it (P6).
     pub is_new: bool,
-}
-
-/// A step of a prefetch, which is taken for several records before the next.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum PrefetchStage {
-    /// What a track id indexes directly.
-    Entries,
-    /// What those entries point to.
-    Targets,
 }
 
 impl Requester {
@@ -68,20 +58,39 @@ impl Requester {
         if self.fetches.is_repairing()
             || self.tracks[entry].next_seq + chunk.record_count.into() > store[id].head_seq
         {
-            let (queue_delay, publisher_delay) =
-                if self.policy.is_client { (0, self.get_lag(chunk)) } else { (self.get_lag(chunk), 0) };
-            store.set_delays(now, id, queue_delay, publisher_delay);
-            store.update_publisher_backlog(
-                now,
-                id,
-                if self.policy.is_client { chunk.queue_delay } else { 0 },
-            );
+            store.observe_delays(now, id, self.get_delays(chunk));
         }
-        if self.tracks[entry].rate_bucket == 0 {
+        self.count_chunk(store, entry, encoded_bytes);
+        Ok(entry)
+    }
+
+    #[inline]
+    pub(super) fn count_chunk(&mut self, store: &TrackStore, entry: EntryId, encoded_bytes: usize) {
+        let InboundTrack { id, rate_bucket, .. } = self.tracks[entry];
+        if rate_bucket == 0 {
             self.set_rate_bucket(entry, Some(store[id].rate));
         }
         self.state.totals.header_bytes += encoded_bytes as u64;
-        Ok(entry)
+    }
+
+    /// Follows [`Self::count_chunk`].
+    #[inline]
+    pub(super) fn count_payload(&mut self, context: &mut Context, frame_count: u64, payload_bytes: u64) {
+        let totals = &mut self.state.totals;
+        totals.frame_count += frame_count;
+        totals.payload_bytes += payload_bytes;
+        totals.header_bytes -= payload_bytes;
+        context.statistics.add(Counter::FramesReceived, frame_count);
+        context.statistics.add(Counter::PayloadBytesReceived, payload_bytes);
+    }
+
+    #[inline]
+    pub(super) fn get_delays(&self, chunk: &Chunk<'_>) -> ChunkDelays {
+        ChunkDelays {
+            declared: chunk.queue_delay,
+            lag: self.get_lag(chunk),
+            is_from_client: self.policy.is_client,
+        }
     }
 
     /// Returns how long `chunk` has waited at relays and on links, in [`Chunk::DELAY_UNIT`].
@@ -147,15 +156,12 @@ impl Requester {
             return Err(CloseReason::violation(detail));
         }
         let is_new = store.insert_record(context.now, id, seq, record);
-        let (frame_count, payload_bytes) = (u64::from(record.completes_frame()), record.payload.len() as u64);
-        let totals = &mut self.state.totals;
-        totals.frame_count += frame_count;
-        totals.payload_bytes += payload_bytes;
-        totals.header_bytes -= payload_bytes;
-        context.statistics.add(Counter::FramesReceived, frame_count);
-        context.statistics.add(Counter::PayloadBytesReceived, payload_bytes);
-        if !is_new {
-            totals.duplicate_bytes += payload_bytes;
+        let payload_bytes = record.payload.len() as u64;
+        self.count_payload(context, record.completes_frame().into(), payload_bytes);
+        if is_new && !is_repair {
+            store.set_live_supplier(id, self.slot);
+        } else if !is_new {
+            self.state.totals.duplicate_bytes += payload_bytes;
             context.statistics.add(Counter::DuplicateBytesReceived, payload_bytes);
         }
         Ok(ReceivedRecord { seq, is_repair, is_new })
@@ -232,41 +238,5 @@ impl Requester {
         }
         self.events.push_back(RequesterEvent::RepairProgressed(id));
         Ok(())
-    }
-
-    /// Loads the state for the chunks at the start of `input` into the CPU cache, and returns how many.
-    /// It calls `prefetch_readers` for each track, so that the owner's cache misses overlap its own.
-    #[inline]
-    pub fn prefetch_records(
-        &self,
-        store: &TrackStore,
-        input: &[u8],
-        prefetch_readers: impl Fn(TrackId, PrefetchStage),
-    ) -> usize {
-        let (mut reader, mut aliases, mut chunk_count) =
-            (Reader::new(input), [Alias::default(); PREFETCH_LENGTH], 0);
-        while chunk_count < PREFETCH_LENGTH
-            && let Ok(chunk) = Chunk::decode(&mut reader)
-        {
-            aliases[chunk_count] = chunk.alias;
-            chunk_count += 1;
-        }
-        let mut ids = [None; PREFETCH_LENGTH];
-        for (id, alias) in ids.iter_mut().zip(&aliases[..chunk_count]) {
-            *id = self.aliases.get(alias).copied();
-        }
-        for &(id, entry) in ids[..chunk_count].iter().flatten() {
-            prefetch(&store[id]);
-            prefetch(&self.tracks[entry]);
-            prefetch_readers(id, PrefetchStage::Entries);
-        }
-        for &(id, _) in ids[..chunk_count].iter().flatten() {
-            store[id].log.prefetch_newest();
-            prefetch_readers(id, PrefetchStage::Targets);
-        }
-        for &(id, _) in ids[..chunk_count].iter().flatten() {
-            store[id].log.prefetch_tail(256);
-        }
-        chunk_count
     }
 }

@@ -84,7 +84,7 @@ pub(super) struct Evictor {
     pub candidates: Candidates,
     /// The limit that every call enforces. It follows a lower `cache_bytes` as fast as work budgets allow.
     max_bytes: usize,
-    max_group_bytes: usize,
+    pub max_group_bytes: usize,
     /// Where age does not decide, tracks lose records in rotation from an index, so that none starves.
     /// Each [`Protection`] has its own, or cheaper evictions would keep moving it to the same track.
     next_indexes: [u32; 6],
@@ -232,7 +232,8 @@ impl TrackStore {
         let includes_newest = step.protection != Protection::UnreadRecords;
         let mut trimmed_count = 0;
         for id in ids {
-            let freed_bytes = self.tracks[id.index()].log.trim_capacity(&mut self.writer, includes_newest);
+            let freed_bytes =
+                self.tracks[id.index()].log.trim_capacity(self.writer.get_mut(), includes_newest);
             self.cache_bytes -= freed_bytes;
             trimmed_count += usize::from(freed_bytes > 0);
         }

@@ -1,5 +1,6 @@
 //! The tracks of one endpoint and their cached records (D1). No session appears here.
 
+mod append;
 mod candidates;
 mod epoch_start;
 mod epochs;
@@ -14,7 +15,7 @@ mod shortfall;
 mod side_tables;
 mod track;
 
-use crate::cache::{GroupIndex, SegmentWriter, prefetch};
+use crate::cache::{GroupIndex, prefetch};
 use crate::collections::ShardedMap;
 use crate::wire::RouteState;
 use crate::wire::TrackMetadata;
@@ -24,6 +25,8 @@ use std::sync::Arc;
 
 use slab::Slab;
 
+use self::append::SharedWriter;
+pub(crate) use self::append::{Append, ChunkDelays, InboundChunk};
 use self::candidates::Tier;
 pub(crate) use self::epoch_start::EpochStart;
 use self::epochs::EpochIndex;
@@ -40,7 +43,7 @@ pub(crate) use self::track::{Eviction, Rank, Track};
 use crate::collections::compute_growth;
 use crate::context::Context;
 pub(crate) use crate::ids::TrackId;
-use crate::wire::{Announce, Chunk, GroupRun, JoinPoint, Record, RecordKind};
+use crate::wire::{Announce, GroupRun, JoinPoint, Record, RecordKind};
 use crate::{Alias, OriginId, Scope, Seq, Timestamp};
 
 /// How far one session's inbound stream of a track has advanced.
@@ -51,8 +54,6 @@ pub(crate) struct InboundPosition {
     pub is_held: bool,
 }
 
-/// Chunks of one track that arrive at most this far apart form a burst.
-const BURST_INTERVAL: std::time::Duration = std::time::Duration::from_millis(1);
 /// One record follows several dependent pointers, each a cache miss. Taking one step for this many
 /// records at a time lets the processor overlap those misses.
 pub(crate) const PREFETCH_LENGTH: usize = 32;
@@ -68,7 +69,7 @@ pub(crate) struct TrackStore {
     epochs: EpochIndex,
     recent_metadata: foldhash::HashSet<Arc<TrackMetadata>>,
     next_alias: Alias,
-    writer: SegmentWriter,
+    writer: SharedWriter,
     cache_bytes: usize,
     carried_track_count: usize,
     /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
@@ -98,7 +99,7 @@ impl TrackStore {
             epochs: EpochIndex::default(),
             next_alias,
             // Unused capacity counts against the budget, so a small cache needs small segments.
-            writer: SegmentWriter::new(max_segment_bytes.min(context.limits.cache_bytes / 64)),
+            writer: SharedWriter::new(max_segment_bytes.min(context.limits.cache_bytes / 64)),
             cache_bytes,
             carried_track_count: 0,
             withdrawn_gaps,
@@ -118,6 +119,12 @@ impl TrackStore {
         if let RecordKind::GroupStart { group } = record.kind {
             self.group_indexes.get_or_insert_default(id).push(JoinPoint { seq, group });
         }
+    }
+
+    /// Does the same for the cached group starts from `first_seq`.
+    pub fn index_groups(&mut self, id: TrackId, first_seq: Seq) {
+        let index = self.group_indexes.get_or_insert_default(id);
+        self.tracks[id.index()].log.iter_boundaries(first_seq).for_each(|(start, _)| index.push(start));
     }
 
     pub fn get_group_index(&self, id: TrackId) -> Option<&GroupIndex> {
@@ -345,40 +352,20 @@ impl TrackStore {
     /// Encodes `record` once. Returns false if it was already cached.
     #[inline]
     pub fn insert_record(&mut self, now: Timestamp, id: TrackId, seq: Seq, record: &Record<'_>) -> bool {
-        let old_segment_count = self[id].log.count_segments();
-        let allocated_bytes = self.tracks[id.index()].insert_record(now, seq, record, &mut self.writer);
+        let allocated_bytes = self.tracks[id.index()].insert_record(now, seq, record, self.writer.get_mut());
         self.cache_bytes += allocated_bytes.unwrap_or(0);
-        if self[id].log.count_segments() > old_segment_count {
+        self.follow_insertion(id, allocated_bytes > Some(0));
+        allocated_bytes.is_some()
+    }
+
+    #[inline]
+    fn follow_insertion(&mut self, id: TrackId, may_have_new_hole: bool) {
+        if may_have_new_hole {
             self.limit_holes(id);
         }
         if self[id].tier != Some(Tier::ClosedGroups) {
             self.update_tier(id);
         }
-        allocated_bytes.is_some()
-    }
-
-    #[inline]
-    pub fn set_delays(&mut self, now: Timestamp, id: TrackId, queue_delay: u8, publisher_delay: u8) {
-        let track = &mut self.tracks[id.index()];
-        track.publisher_delay = publisher_delay;
-        // The chunks of a burst are passed on together, and its last has hardly waited.
-        if queue_delay >= track.queue_delay
-            || track.log.get_last_write().is_none_or(|time| now > time + BURST_INTERVAL)
-        {
-            track.queue_delay = queue_delay;
-        }
-    }
-
-    /// Continues or ends the backlog of a publisher, whose chunk has waited there for `queue_delay`.
-    #[inline]
-    pub fn update_publisher_backlog(&mut self, now: Timestamp, id: TrackId, queue_delay: u8) {
-        let track = &mut self.tracks[id.index()];
-        let interval = track.log.get_last_write().map(|time| now.duration_since(time));
-        track.publisher_backlog_ms =
-            match interval.filter(|interval| *interval < Chunk::decode_delay(queue_delay)) {
-                Some(interval) => track.publisher_backlog_ms.saturating_add(interval.as_millis() as u16),
-                None => 0,
-            };
     }
 
     /// Keeps the gaps of a withdrawn route, without which readers could not reach the records after them.

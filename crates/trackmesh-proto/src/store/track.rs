@@ -16,9 +16,10 @@ use std::time::Duration;
 use super::PathId;
 use super::candidates::Tier;
 use crate::budget::Work;
-use crate::cache::{Log, SegmentWriter, TrackStatus};
+use crate::cache::{Log, SegmentWriter, TrackStatus, prefetch};
 use crate::collections::CompactList;
 use crate::context::Context;
+use crate::slot::Slot;
 use crate::wire::{Chunk, JoinPoint, Record, RecordKind};
 use crate::{Alias, Epoch, OriginId, Path, Seq, Timestamp};
 
@@ -36,66 +37,78 @@ pub(crate) enum Eviction {
 }
 
 /// The store returns only shared references, so the fields are read-only outside it.
+///
+/// The 64 bytes from the end of `log` to `join.seq` are all that a live record needs.
 #[derive(Debug)]
+#[repr(C)]
 pub(crate) struct Track {
-    pub path: Path,
-    pub epoch: Epoch,
+    pub log: Log,
     /// This endpoint's number for the track, on all its sessions.
     pub alias: Alias,
-    pub metadata: Arc<TrackMetadata>,
-    /// See [`Announce::start_offset`].
-    pub start_offset: u64,
-    /// When the publication began, in microseconds on the local clock; negative if before its zero.
-    pub start_micros: i64,
-    /// How late `start_micros` may be.
-    pub max_start_error_ms: u16,
-    pub join: JoinPoint,
-    /// See [`Self::get_join_time`]. It wraps after 49 days.
-    join_time_ms: u32,
-    pub is_ended: bool,
     /// One more than the highest `seq` ever cached.
     pub head_seq: Seq,
     /// Every record below this is known to exist.
     pub known_end: Seq,
-    /// Whether some peer has an active or parked route of the track.
-    pub has_inbound_route: bool,
-    /// Whether it has been announced in a class with records.
-    pub(super) is_carried: bool,
-    /// Whether a relay has sent `DENY`, and no route has been activated since.
-    pub is_denied: bool,
     /// That of the latest chunk, or the highest of the latest burst.
     pub queue_delay: u8,
     /// How long the latest chunk has waited at its publisher and on that link, if it is from one. It is not passed on.
     pub publisher_delay: u8,
     /// For how long each record was written while the previous one was still on its way from the publisher.
     pub publisher_backlog_ms: u16,
-    pub share: Share,
+    /// Payload received at or after `join`.
+    open_group_bytes: u32,
+    /// The session that has sent the latest new live record.
+    pub(super) live_supplier: Slot,
     /// That at which it is published (R9).
     pub rate: Rate,
     pub rate_source: RateSource,
     /// Whether a reported rate has changed since the last record.
     pub has_new_rate: bool,
+    pub is_ended: bool,
+    /// The list of eviction candidates that has the track.
+    pub(super) tier: Option<Tier>,
     /// Whether `head_seq` has advanced past a missing record. Such a record may be younger than the expired ones.
     pub has_skipped_records: bool,
     /// Why records have left the cache, if any have.
     pub eviction: Option<Eviction>,
-    /// Set while the store has another track with this path.
-    pub path_id: Option<PathId>,
-    pub log: Log,
+    /// See [`Self::get_join_time`]. It wraps after 49 days.
+    join_time_ms: u32,
+    pub join: JoinPoint,
+    pub metadata: Arc<TrackMetadata>,
+    pub path: Path,
+    pub epoch: Epoch,
+    /// See [`Announce::start_offset`].
+    pub start_offset: u64,
+    /// When the publication began, in microseconds on the local clock; negative if before its zero.
+    pub start_micros: i64,
     /// The origins that have offered the track. A client knows none.
     pub origins: CompactList<OriginId>,
-    /// Payload received at or after `join`.
-    open_group_bytes: u32,
-    /// The list of eviction candidates that has the track.
-    pub(super) tier: Option<Tier>,
+    /// Set while the store has another track with this path.
+    pub path_id: Option<PathId>,
+    /// How late `start_micros` may be.
+    pub max_start_error_ms: u16,
     /// The sweeps since something last supplied the track.
     pub(super) idle_sweep_count: u16,
+    /// Whether some peer has an active or parked route of the track.
+    pub has_inbound_route: bool,
+    /// Whether it has been announced in a class with records.
+    pub(super) is_carried: bool,
+    /// Whether a relay has sent `DENY`, and no route has been activated since.
+    pub is_denied: bool,
+    pub share: Share,
 }
 
 impl Track {
     #[inline]
     pub fn is_rate_reported(&self) -> bool {
         self.rate_source != RateSource::Arrivals
+    }
+
+    /// Prefetches the fields that a live record needs.
+    #[inline]
+    pub fn prefetch_live_fields(&self) {
+        self.log.prefetch_newest_pointer();
+        prefetch(&self.join.seq);
     }
 
     #[inline]
@@ -144,6 +157,7 @@ impl Track {
             log,
             origins,
             open_group_bytes,
+            live_supplier: Slot::LOCAL,
             tier: None,
             idle_sweep_count: 0,
         }
@@ -267,24 +281,33 @@ impl Track {
     ) -> Option<usize> {
         let allocated_bytes =
             self.log.insert(writer, (now, self.get_status()), (seq, seq >= self.head_seq), record)?;
-        let age = Chunk::decode_delay(self.publisher_delay);
-        match record.kind {
-            RecordKind::Continuation => {}
-            RecordKind::GroupStart { group } => self.observe_join_point(JoinPoint { seq, group }, now, age),
-            RecordKind::End { group_count } => {
-                self.observe_join_point(JoinPoint { seq, group: group_count }, now, age);
-                self.is_ended = true;
-            }
+        self.observe_record(now, seq, record.kind, record.payload.len());
+        Some(allocated_bytes)
+    }
+
+    /// Follows a record that is new in the log.
+    #[inline]
+    pub(super) fn observe_record(
+        &mut self,
+        now: Timestamp,
+        seq: Seq,
+        kind: RecordKind,
+        payload_bytes: usize,
+    ) {
+        if let RecordKind::GroupStart { group } | RecordKind::End { group_count: group } = kind {
+            self.observe_join_point(JoinPoint { seq, group }, now, Chunk::decode_delay(self.publisher_delay));
+            self.is_ended |= matches!(kind, RecordKind::End { .. });
         }
         if seq >= self.head_seq {
             self.has_skipped_records |= seq > self.head_seq && self.head_seq > Seq::ZERO;
-            self.head_seq = seq + 1;
-            self.known_end = self.known_end.max(self.head_seq);
-            if seq >= self.join.seq {
-                self.open_group_bytes = self.open_group_bytes.saturating_add(record.payload.len() as u32);
-            }
+            self.advance_head(seq + 1, if seq >= self.join.seq { payload_bytes } else { 0 });
         }
-        Some(allocated_bytes)
+    }
+
+    #[inline]
+    pub(super) fn advance_head(&mut self, head_seq: Seq, open_group_bytes: usize) {
+        (self.head_seq, self.known_end) = (head_seq, self.known_end.max(head_seq));
+        self.open_group_bytes = self.open_group_bytes.saturating_add(open_group_bytes as u32);
     }
 }
 

@@ -19,6 +19,7 @@ use crate::node::Node;
 use crate::requester::Requester;
 use crate::session::{Session, SessionTable};
 use crate::slot::Slot;
+use crate::store::InboundChunk;
 use crate::store::{TrackId, TrackStore};
 use crate::timer::Timer;
 use crate::wire::{Edit, Hello, SessionMessage, TrackMessage};
@@ -286,6 +287,15 @@ impl<C: Consumer> Receiver<C> {
 
     /// Parks and ends the uncovered tracks. It precedes further input, timers and a close.
     #[inline]
+    fn sample_path_lag(&mut self, context: &mut Context, slot: Slot, chunk: &Chunk<'_>) {
+        if chunk.queue_delay > 0 {
+            let link_delay = self.inbound_tracks.get_requester(slot).map_or(0, Requester::get_link_delay);
+            let lag = Chunk::decode_delay(chunk.queue_delay.saturating_add(link_delay));
+            self.client.sample_session_lag(context, slot, LagSample::Path(lag));
+        }
+    }
+
+    #[inline]
     fn finish_cut(&mut self, context: &mut Context) {
         let Some(Request { edit, .. }) = self.unfinished_cut.take() else { return };
         self.inbound_tracks.park_routes(context);
@@ -363,8 +373,19 @@ impl<C: Consumer> Role for Receiver<C> {
     }
 
     #[inline]
-    fn prefetch_records(&self, slot: Slot, input: &[u8]) -> usize {
-        self.inbound_tracks.prefetch_records(slot, input)
+    fn resolve_chunks(&self, slot: Slot, chunks: &mut [InboundChunk<'_>]) {
+        self.inbound_tracks.resolve_chunks(slot, chunks);
+    }
+
+    #[inline]
+    fn append_chunks(&mut self, context: &mut Context, slot: Slot, chunks: &[InboundChunk<'_>]) -> usize {
+        self.finish_cut(context);
+        // Source selection observes each delivery, so every chunk is delivered before the next is stored.
+        let count = self.inbound_tracks.append_chunks(context, slot, &chunks[..1]);
+        if count > 0 {
+            self.sample_path_lag(context, slot, &chunks[0].chunk);
+        }
+        count
     }
 
     #[inline]
@@ -377,11 +398,7 @@ impl<C: Consumer> Role for Receiver<C> {
     ) -> Result<(), CloseReason> {
         // The cut may be that of another session.
         self.finish_cut(context);
-        if chunk.queue_delay > 0 {
-            let link_delay = self.inbound_tracks.get_requester(slot).map_or(0, Requester::get_link_delay);
-            let lag = Chunk::decode_delay(chunk.queue_delay.saturating_add(link_delay));
-            self.client.sample_session_lag(context, slot, LagSample::Path(lag));
-        }
+        self.sample_path_lag(context, slot, chunk);
         self.inbound_tracks.handle_chunk(context, slot, chunk, encoded_bytes)
     }
 

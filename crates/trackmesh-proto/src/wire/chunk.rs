@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Reader, Record, WireError, Writer};
+use super::{Reader, Record, RecordKind, WireError, Writer};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::{Alias, Seq};
 
@@ -23,6 +23,27 @@ pub struct Chunk<'a> {
     pub record_count: u8,
     /// The encoded records.
     pub bytes: &'a [u8],
+}
+
+/// What the records of one chunk contain.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RecordTotals {
+    pub payload_bytes: u32,
+    pub record_count: u8,
+    pub frame_count: u8,
+    pub has_group_start: bool,
+    pub has_end: bool,
+}
+
+impl RecordTotals {
+    #[inline]
+    pub fn add_record(&mut self, record: &Record<'_>) {
+        self.payload_bytes += record.payload.len() as u32;
+        self.record_count += 1;
+        self.frame_count += u8::from(record.completes_frame());
+        self.has_group_start |= matches!(record.kind, RecordKind::GroupStart { .. });
+        self.has_end |= matches!(record.kind, RecordKind::End { .. });
+    }
 }
 
 impl<'a> Chunk<'a> {
@@ -72,6 +93,15 @@ impl<'a> Chunk<'a> {
 
     #[inline]
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, WireError> {
+        Self::decode_and_count(reader, &mut RecordTotals::default())
+    }
+
+    /// Adds the records to `totals`.
+    #[inline(always)]
+    pub(crate) fn decode_and_count(
+        reader: &mut Reader<'a>,
+        totals: &mut RecordTotals,
+    ) -> Result<Self, WireError> {
         let flags = reader.read_u8()?;
         if flags & CHUNK_FLAG == 0 {
             return Err(WireError::InvalidValue { field: "chunk flags", value: flags.into() });
@@ -81,7 +111,7 @@ impl<'a> Chunk<'a> {
         let queue_delay = if flags & QUEUE_DELAY_FLAG == 0 { 0 } else { reader.read_u8()? };
         let (mut records, mut byte_count) = (reader.clone(), 0);
         for _ in 0..record_count {
-            Record::decode(&mut records)?;
+            totals.add_record(&Record::decode(&mut records)?);
             byte_count = reader.len() - records.len();
             if byte_count > MAX_MESSAGE_BYTES {
                 return Err(WireError::MessageTooLarge {

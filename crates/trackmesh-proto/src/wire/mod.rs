@@ -14,6 +14,7 @@ mod record;
 
 pub use announce::{AgeTiming, Announce, Predecessor, RouteState, TrackMetadata};
 pub use chunk::Chunk;
+pub(crate) use chunk::RecordTotals;
 pub use codec::{Reader, WireError, Writer};
 pub use group_runs::GroupRun;
 pub use hello::Hello;

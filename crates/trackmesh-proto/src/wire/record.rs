@@ -36,11 +36,12 @@ impl<'a> Record<'a> {
     pub(crate) const MAX_HEADER_BYTES: usize = 3 + 9;
 
     /// Returns whether this record is the last of a frame.
+    #[inline]
     pub fn completes_frame(&self) -> bool {
         !self.has_more_fragments && !matches!(self.kind, RecordKind::End { .. })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, WireError> {
         let header = reader.read_varint()?;
         let (flags, byte_count) = ((header % (1 << FLAG_BITS)) as u8, header >> FLAG_BITS);

@@ -17,22 +17,67 @@ use crate::requester::Repair;
 use crate::requester::{ReceivedRecord, RequesterEvent};
 use crate::responder::{MissingRecords, NewRecords};
 use crate::slot::Slot;
-use crate::store::TrackId;
+use crate::store::{Append, InboundChunk, TrackId};
 use crate::wire::{Pause, RecordKind, TrackMessage};
 use crate::{Alias, CloseReason, OriginId, Path, Rate, Scope, Seq};
 
 impl Forwarder {
     #[inline]
-    pub fn prefetch_records(&self, slot: Slot, input: &[u8]) -> usize {
-        if !self.inbound_state.store.exceeds_cpu_cache() {
-            return 0;
+    pub fn resolve_chunks(&self, slot: Slot, chunks: &mut [InboundChunk<'_>]) {
+        let InboundState { store, fan_in, .. } = &self.inbound_state;
+        fan_in[slot].resolve_chunks(store, chunks, |id, stage| self.fan_out.prefetch_cursors(id, stage));
+    }
+
+    /// Handles the leading `chunks` that continue their tracks' live streams, and returns their number.
+    #[inline]
+    pub fn append_chunks(&mut self, context: &mut Context, slot: Slot, chunks: &[InboundChunk<'_>]) -> usize {
+        let InboundState { store, fan_in, .. } = &self.inbound_state;
+        let (count, is_publisher) =
+            (fan_in[slot].append_chunks(context.now, store, chunks), fan_in.is_publisher(slot));
+        let mut chunks = chunks.iter();
+        while let Some(append) = self.inbound_state.store.commit_append(context.now) {
+            let InboundState { store, fan_in, .. } = &mut self.inbound_state;
+            let (Append { id, slot, entry, .. }, requester) = (append, &mut fan_in[append.slot]);
+            requester.commit_append(context, store, &append);
+            if !is_publisher {
+                self.samples.add_chunk(
+                    context,
+                    slot,
+                    &requester[entry],
+                    append.delays.lag,
+                    append.encoded_bytes as usize,
+                );
+            } else {
+                if append.totals.has_group_start {
+                    store.index_groups(id, append.get_first_seq());
+                }
+                store.measure_published_rate(context.now, id);
+            }
+            let chunk = chunks.next().unwrap();
+            if self.fan_out.has_cursors(id) {
+                let mut records = NewRecords::default();
+                for (index, record) in chunk.chunk.iter_records().enumerate() {
+                    records.push(append.get_first_seq() + index as u64, &record, false);
+                }
+                records.encode_chunk(&store[id], Some(chunk.chunk.bytes), &mut self.chunk_buffer);
+                self.fan_out.handle_records(context, id, &records);
+                store.clear_new_rate(id);
+            }
+            if is_publisher {
+                self.observe_published_records(context, slot, id);
+            }
+            self.update_pauses(context, id);
         }
-        self.inbound_state.fan_in[slot].prefetch_records(&self.inbound_state.store, input, |id, stage| {
-            self.fan_out.prefetch_cursors(id, stage)
-        })
+        count
     }
 
     #[inline]
+    fn observe_published_records(&mut self, context: &mut Context, slot: Slot, id: TrackId) {
+        let InboundState { store, stall_detector, .. } = &mut self.inbound_state;
+        let paths = stall_detector.handle_records(context, store, slot, id);
+        self.refresh_local_paths(context, paths);
+    }
+
     pub fn handle_chunk(
         &mut self,
         context: &mut Context,
@@ -104,13 +149,7 @@ impl Forwarder {
         }
         // The repairs of a track that a split has just moved delay its live records.
         if is_publisher && (has_live_record || self.inbound_state.stall_detector.is_split(slot)) {
-            let paths = self.inbound_state.stall_detector.handle_records(
-                context,
-                &self.inbound_state.store,
-                slot,
-                id,
-            );
-            self.refresh_local_paths(context, paths);
+            self.observe_published_records(context, slot, id);
         }
         if new_count > 0 {
             self.update_pauses(context, id);

@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::requester::Requester;
 use crate::requester::RequesterEvent;
 use crate::slot::Slot;
+use crate::store::InboundChunk;
 use crate::store::Track;
 use crate::store::TrackId;
 use crate::wire::Chunk;
@@ -73,9 +74,21 @@ impl InboundTracks {
     }
 
     #[inline]
-    pub fn prefetch_records(&self, slot: Slot, input: &[u8]) -> usize {
-        let requester = self.get_requester(slot).filter(|_| self.store.exceeds_cpu_cache());
-        requester.map_or(0, |requester| requester.prefetch_records(&self.store, input, |_, _| {}))
+    pub fn resolve_chunks(&self, slot: Slot, chunks: &mut [InboundChunk<'_>]) {
+        self.get_requester(slot)
+            .inspect(|requester| requester.resolve_chunks(&self.store, chunks, |_, _| {}));
+    }
+
+    /// Handles the leading `chunks` that continue their tracks' live streams, and returns their number.
+    #[inline]
+    pub fn append_chunks(&mut self, context: &mut Context, slot: Slot, chunks: &[InboundChunk<'_>]) -> usize {
+        let Ok(requester) = find_requester(&mut self.links, slot) else { return 0 };
+        let count = requester.append_chunks(context.now, &self.store, chunks);
+        while let Some(append) = self.store.commit_append(context.now) {
+            requester.commit_append(context, &self.store, &append);
+            self.events.push_back(FeedEvent::TrackReadable(append.id));
+        }
+        count
     }
 
     #[inline]

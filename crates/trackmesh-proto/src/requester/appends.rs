@@ -1,0 +1,71 @@
+//! The short path for batches of chunks that continue their live streams. `store/append.rs` describes its two phases.
+
+use super::Requester;
+use crate::Timestamp;
+use crate::cache::prefetch;
+use crate::context::Context;
+use crate::store::{Append, InboundChunk, TrackId, TrackStore};
+
+/// A step of a prefetch, which is taken for several records before the next.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum PrefetchStage {
+    /// What a track id indexes directly.
+    Entries,
+    /// What those entries point to.
+    Targets,
+}
+
+impl Requester {
+    /// Sets the `route` of each of `chunks`, and loads its state into the CPU cache.
+    /// It calls `prefetch_readers` for each track, so that the owner's cache misses overlap its own.
+    #[inline]
+    pub fn resolve_chunks(
+        &self,
+        store: &TrackStore,
+        chunks: &mut [InboundChunk<'_>],
+        prefetch_readers: impl Fn(TrackId, PrefetchStage),
+    ) {
+        for chunk in chunks.iter_mut() {
+            chunk.route = self.aliases.get(&chunk.chunk.alias).copied();
+        }
+        if !store.exceeds_cpu_cache() {
+            return;
+        }
+        let iter_routes = || chunks.iter().filter_map(|chunk| Some((chunk.route?, chunk.chunk.bytes.len())));
+        for ((id, entry), _) in iter_routes() {
+            store[id].prefetch_live_fields();
+            prefetch(&self.tracks[entry]);
+            prefetch_readers(id, PrefetchStage::Entries);
+        }
+        for ((id, _), _) in iter_routes() {
+            store[id].log.prefetch_newest();
+            prefetch_readers(id, PrefetchStage::Targets);
+        }
+        iter_routes().for_each(|((id, _), byte_count)| store[id].log.prefetch_tail(byte_count));
+    }
+
+    /// Appends the leading `chunks` that need no [`Self::start_chunk`], and returns their number.
+    #[inline]
+    pub fn append_chunks(&self, now: Timestamp, store: &TrackStore, chunks: &[InboundChunk<'_>]) -> usize {
+        if self.fetches.is_repairing() {
+            return 0;
+        }
+        let mut appender = store.start_appends(now, self.slot);
+        let append_chunk = |chunk: &&InboundChunk<'_>| {
+            chunk.route.filter(|_| chunk.chunk.first_seq.is_none()).is_some_and(|route| {
+                let inbound = &self.tracks[route.1];
+                inbound.routes.has_active()
+                    && appender.append_chunk(route, inbound.next_seq, chunk, self.get_delays(&chunk.chunk))
+            })
+        };
+        chunks.iter().take_while(append_chunk).count()
+    }
+
+    /// Follows [`TrackStore::commit_append`].
+    #[inline]
+    pub fn commit_append(&mut self, context: &mut Context, store: &TrackStore, append: &Append) {
+        (self.tracks[append.entry].next_seq, self.chunk_delay) = (append.end_seq, append.delays.declared);
+        self.count_chunk(store, append.entry, append.encoded_bytes as usize);
+        self.count_payload(context, append.totals.frame_count.into(), append.totals.payload_bytes.into());
+    }
+}

@@ -1,0 +1,235 @@
+//! The short path for a chunk that continues a track's live stream, in two phases (`journal/ingest.md`).
+//!
+//! 1. [`Appender::append_chunk`] needs only a shared reference to the store. It publishes the records to every
+//!    [`crate::cache::LogReader`], and changes no field of a [`Track`].
+//! 2. [`TrackStore::commit_append`] updates those fields. It must precede any other change of the store.
+//!
+//! Between the phases, each track is consistent with its state before the first, and its log may have later records.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use super::{EntryId, Track, TrackId, TrackStore};
+use crate::cache::{Segment, SegmentWriter, TrackStatus};
+use crate::limits::MAX_SEQ;
+use crate::slot::Slot;
+use crate::wire::{Chunk, Reader, RecordTotals};
+use crate::{Seq, Timestamp};
+
+/// Chunks of one track that arrive at most this far apart form a burst.
+const BURST_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A decoded chunk of a session's input.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct InboundChunk<'a> {
+    pub chunk: Chunk<'a>,
+    pub totals: RecordTotals,
+    pub encoded_bytes: u32,
+    /// Its track, and that track's entry in the session's requester, once its alias is resolved.
+    pub route: Option<(TrackId, EntryId)>,
+}
+
+impl<'a> InboundChunk<'a> {
+    /// Returns `None` unless `reader` starts with a whole and valid chunk.
+    #[inline(always)]
+    pub fn decode(reader: &mut Reader<'a>) -> Option<Self> {
+        let (old_length, mut totals) = (reader.len(), RecordTotals::default());
+        let chunk = Chunk::decode_and_count(reader, &mut totals).ok()?;
+        Some(Self { chunk, totals, encoded_bytes: (old_length - reader.len()) as u32, route: None })
+    }
+}
+
+/// How long a chunk has waited, in [`Chunk::DELAY_UNIT`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ChunkDelays {
+    /// The `queue_delay` that the chunk declares.
+    pub declared: u8,
+    /// That and the delay of the link.
+    pub lag: u8,
+    /// No path through the mesh avoids the lag of a client, so that is not passed on (R9).
+    pub is_from_client: bool,
+}
+
+impl ChunkDelays {
+    /// Returns the next [`Track::queue_delay`].
+    #[inline]
+    fn merge_queue_delay(self, now: Timestamp, queue_delay: u8, last_write: Option<Timestamp>) -> u8 {
+        let new_delay = if self.is_from_client { 0 } else { self.lag };
+        // The chunks of a burst are passed on together, and its last has hardly waited.
+        let is_burst = || last_write.is_some_and(|time| now <= time + BURST_INTERVAL);
+        if new_delay < queue_delay && is_burst() { queue_delay } else { new_delay }
+    }
+}
+
+/// A chunk whose records are in the log.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Append {
+    pub id: TrackId,
+    pub slot: Slot,
+    pub entry: EntryId,
+    pub end_seq: Seq,
+    pub totals: RecordTotals,
+    pub encoded_bytes: u32,
+    pub delays: ChunkDelays,
+    previous_write: Timestamp,
+    new_segment_count: u8,
+}
+
+impl Append {
+    pub fn get_first_seq(&self) -> Seq {
+        Seq(self.end_seq.0 - u64::from(self.totals.record_count))
+    }
+}
+
+/// The state that only the ingesting thread uses. Its lock is never contended.
+#[derive(Debug)]
+pub(super) struct SharedWriter(Mutex<WriterState>);
+
+#[derive(Debug)]
+struct WriterState {
+    writer: SegmentWriter,
+    /// The appends that await their commit, oldest first, and the segments that they have allocated.
+    appends: VecDeque<Append>,
+    new_segments: VecDeque<Arc<Segment>>,
+}
+
+impl SharedWriter {
+    pub fn new(max_segment_bytes: usize) -> Self {
+        let (appends, new_segments) = Default::default();
+        Self(Mutex::new(WriterState { writer: SegmentWriter::new(max_segment_bytes), appends, new_segments }))
+    }
+
+    #[inline]
+    fn get_state(&mut self) -> &mut WriterState {
+        self.0.get_mut().expect("no append has panicked")
+    }
+
+    /// Returns the writer for any other change of a log.
+    #[inline]
+    pub fn get_mut(&mut self) -> &mut SegmentWriter {
+        let state = self.get_state();
+        debug_assert!(state.appends.is_empty(), "{} appends await their commit", state.appends.len());
+        &mut state.writer
+    }
+}
+
+/// The first phase of a batch of appends.
+pub(crate) struct Appender<'a> {
+    store: &'a TrackStore,
+    state: MutexGuard<'a, WriterState>,
+    now: Timestamp,
+    slot: Slot,
+}
+
+impl Appender<'_> {
+    /// Appends a live chunk of a session whose stream was at `next_seq` at the last commit. Returns false, and changes
+    /// nothing, if its records need [`TrackStore::insert_record`].
+    #[inline]
+    pub fn append_chunk(
+        &mut self,
+        (id, entry): (TrackId, EntryId),
+        next_seq: Seq,
+        chunk: &InboundChunk<'_>,
+        delays: ChunkDelays,
+    ) -> bool {
+        let (track, now, slot) = (&self.store[id], self.now, self.slot);
+        // Only one session can have uncommitted records, so its stream is at the end of the log.
+        let is_in_order = next_seq == track.head_seq && track.live_supplier == slot;
+        if !is_in_order || track.is_ended || chunk.totals.has_end || next_seq.0 > MAX_SEQ / 2 {
+            return false;
+        }
+        let WriterState { writer, appends, new_segments } = &mut *self.state;
+        let (old_segment_count, mut previous_write) = (new_segments.len(), now);
+        let get_status = |status: TrackStatus, last_write| {
+            previous_write = last_write;
+            let queue_delay = delays.merge_queue_delay(now, status.queue_delay, Some(last_write));
+            TrackStatus { queue_delay, ..track.get_status() }
+        };
+        let Some(end_seq) = track.log.append_chunk((writer, new_segments), now, &chunk.chunk, get_status)
+        else {
+            return false;
+        };
+        let InboundChunk { totals, encoded_bytes, .. } = *chunk;
+        let new_segment_count = (new_segments.len() - old_segment_count) as u8;
+        appends.push_back(Append {
+            id,
+            slot,
+            entry,
+            end_seq,
+            totals,
+            encoded_bytes,
+            delays,
+            previous_write,
+            new_segment_count,
+        });
+        true
+    }
+}
+
+impl TrackStore {
+    /// Starts to append chunks that have arrived on the session in `slot`.
+    #[inline]
+    pub fn start_appends(&self, now: Timestamp, slot: Slot) -> Appender<'_> {
+        Appender { store: self, state: self.writer.0.lock().expect("no append has panicked"), now, slot }
+    }
+
+    /// Commits the oldest append, and returns it.
+    #[inline]
+    pub fn commit_append(&mut self, now: Timestamp) -> Option<Append> {
+        let append = self.writer.get_state().appends.pop_front()?;
+        let track = &mut self.tracks[append.id.index()];
+        track.observe_delays(now, append.delays, Some(append.previous_write));
+        let changes_layout = append.new_segment_count > 0 || append.totals.has_group_start;
+        if changes_layout || track.join.seq > track.head_seq {
+            self.commit_records(now, &append);
+        } else {
+            track.advance_head(append.end_seq, append.totals.payload_bytes as usize);
+            if track.is_open_group_above(self.evictor.max_group_bytes) {
+                self.update_tier(append.id);
+            }
+        }
+        Some(append)
+    }
+
+    #[inline(never)]
+    fn commit_records(&mut self, now: Timestamp, append: &Append) {
+        for _ in 0..append.new_segment_count {
+            let segment = self.writer.get_state().new_segments.pop_front().expect("the append added it");
+            self.cache_bytes += self.tracks[append.id.index()].log.adopt_segment(segment);
+        }
+        let track = &mut self.tracks[append.id.index()];
+        for seq in (append.get_first_seq().0..append.end_seq.0).map(Seq) {
+            let record = track.log.get(seq).expect("the append stored this record").decode();
+            let (kind, payload_bytes) = (record.kind, record.payload.len());
+            track.observe_record(now, seq, kind, payload_bytes);
+        }
+        self.follow_insertion(append.id, false);
+    }
+
+    /// Follows the header of a chunk whose records need [`Self::insert_record`].
+    pub fn observe_delays(&mut self, now: Timestamp, id: TrackId, delays: ChunkDelays) {
+        let track = &mut self.tracks[id.index()];
+        track.observe_delays(now, delays, track.log.get_last_write());
+    }
+
+    /// Follows a new live record from the session in `slot`, whose next chunks may take the short path.
+    pub fn set_live_supplier(&mut self, id: TrackId, slot: Slot) {
+        self.tracks[id.index()].live_supplier = slot;
+    }
+}
+
+impl Track {
+    #[inline]
+    fn observe_delays(&mut self, now: Timestamp, delays: ChunkDelays, last_write: Option<Timestamp>) {
+        self.queue_delay = delays.merge_queue_delay(now, self.queue_delay, last_write);
+        self.publisher_delay = if delays.is_from_client { delays.lag } else { 0 };
+        // A publisher's backlog continues while a chunk has waited there for longer than its predecessor's age.
+        let interval = last_write
+            .filter(|_| delays.is_from_client && delays.declared > 0)
+            .map(|time| now.duration_since(time))
+            .filter(|interval| *interval < Chunk::decode_delay(delays.declared));
+        self.publisher_backlog_ms = interval
+            .map_or(0, |interval| self.publisher_backlog_ms.saturating_add(interval.as_millis() as u16));
+    }
+}
