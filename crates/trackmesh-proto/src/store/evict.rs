@@ -5,7 +5,8 @@
 //!
 //! - A publisher has the only copy, which a recovery may need. It frees unused capacity before any record, and after the
 //!   first step evicts only the excess.
-//! - Any other endpoint can fetch again. It evicts whole backlogs in rotation, which frees space for those fetches.
+//! - Any other endpoint can fetch again. In rotation, it evicts the newer half of each backlog. A lagging reader gets to the
+//!   older half first, and would find every record gone if the oldest went first (`journal/cache-collapse.md`).
 
 use crate::store::Eviction;
 use std::ops::Range;
@@ -38,6 +39,7 @@ const MARGIN_DIVISOR: usize = 16;
 /// several times longer to receive, so a search costs a bounded share of the time between two evictions.
 const MARGIN_BYTES_PER_TRACK: usize = 8 * 1024;
 const MARGIN_BYTES_PER_SEGMENT: usize = 1024;
+const MARGIN_BYTES_PER_NANOSECOND: usize = MARGIN_BYTES_PER_TRACK / Work::Visit as usize;
 
 /// Bounds the work for one hole of a track, which grows with the number of its other holes.
 const MAX_HOLE_COUNT: usize = 512;
@@ -107,6 +109,16 @@ impl Evictor {
         self.max_group_bytes = limits.max_group_bytes;
         self.had_evicted_unread_records = std::mem::take(&mut self.has_evicted_unread_records);
     }
+}
+
+/// Which of a track's unprotected segments to evict.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Selection {
+    /// Those of at least this age.
+    OlderThan(Duration),
+    /// The same in order of `seq`, until this many bytes are freed.
+    Oldest(Duration, usize),
+    NewerHalf,
 }
 
 /// The progress of one of [`STEPS`].
@@ -184,8 +196,11 @@ impl TrackStore {
             }
             self.evictor.has_evicted_unread_records |= protection > Protection::UnreadRecords;
             let target_bytes = compute_target(self.evictor.search_bytes);
-            let step =
-                &mut Step { protection, target_bytes, budget: WorkBudget::default(), protected_count: 0 };
+            // The step may take as long again as those before it, or it would stop short of their margin.
+            let budget = WorkBudget::with_delay(Duration::from_nanos(
+                (self.evictor.search_bytes / MARGIN_BYTES_PER_NANOSECOND) as u64,
+            ));
+            let step = &mut Step { protection, target_bytes, budget, protected_count: 0 };
             let (mut drawn_count, mut bytes_before_pass) = (0, self.cache_bytes);
             while step.protected_count < MAX_PROTECTED_COUNT {
                 let ids = self.evictor.candidates.draw_sample(tier, drawn_count..drawn_count + SAMPLE_LENGTH);
@@ -285,15 +300,15 @@ impl TrackStore {
             if age < age_limit {
                 break;
             }
-            // An `age_limit` of zero evicts the track's whole backlog, which frees space for a relay's refetches.
             // A publisher cannot refetch, so it evicts only the excess.
-            let quota_bytes = if loses_records || (ignores_age && !readers.can_refetch_records()) {
-                self.cache_bytes.saturating_sub(step.target_bytes)
+            let selection = if loses_records || (ignores_age && !readers.can_refetch_records()) {
+                Selection::Oldest(age_limit, self.cache_bytes.saturating_sub(step.target_bytes))
+            } else if is_first_step {
+                Selection::OlderThan(age_limit)
             } else {
-                usize::MAX
+                Selection::NewerHalf
             };
-            let freed_bytes =
-                self.evict_segments(context, readers, id, age_limit, step.protection, quota_bytes);
+            let freed_bytes = self.evict_segments(context, readers, id, step.protection, selection);
             context.statistics.add(Counter::CacheBytesEvicted, freed_bytes as u64);
             step.budget.spend(Work::Visit, 1);
             step.budget.spend(Work::Read, freed_bytes / BYTES_PER_READ);
@@ -322,43 +337,50 @@ impl TrackStore {
         }
     }
 
-    /// Evicts a track's unprotected segments that are at least `age_limit` old, in order of `seq`, until
-    /// `quota_bytes` are freed. Returns the bytes freed.
+    /// Evicts the `selection` of a track's segments that lack `protection`. Returns the bytes freed.
     pub(super) fn evict_segments(
         &mut self,
         context: &Context,
         readers: &impl Readers,
         id: TrackId,
-        age_limit: Duration,
         protection: Protection,
-        mut quota_bytes: usize,
+        selection: Selection,
     ) -> usize {
-        let track = &mut self.tracks[id.index()];
+        let (age_limit, mut quota_bytes) = match selection {
+            Selection::OlderThan(age_limit) => (age_limit, usize::MAX),
+            Selection::Oldest(age_limit, quota_bytes) => (age_limit, quota_bytes),
+            Selection::NewerHalf => (Duration::ZERO, usize::MAX),
+        };
+        let (track, evictor) = (&mut self.tracks[id.index()], &mut self.evictor);
         if track.log.get_first_arrival().is_none_or(|arrival| context.now < arrival + age_limit) {
             return 0;
         }
-        let mut filter = SegmentFilter::new(
-            context,
-            readers,
-            id,
-            track,
-            self.fetch_budget.get_reserved_seqs(id),
-            protection,
-        );
+        let reserved_seqs = self.fetch_budget.get_reserved_seqs(id);
+        let mut filter = SegmentFilter::new(context, readers, id, track, reserved_seqs, protection);
+        let mut spared_count = 0;
+        if selection == Selection::NewerHalf {
+            let mut filter = filter.clone();
+            spared_count =
+                track.log.iter_segments().filter(|segment| !filter.check_protected(segment)).count() / 2;
+        }
         let freed_bytes = track.log.retain(|segment| {
-            if quota_bytes == 0 || context.now < segment.first_arrival() + age_limit {
+            let is_rest_protected = evictor.has_unread_hole && filter.protects_later_segments();
+            if quota_bytes == 0 || is_rest_protected || context.now < segment.first_arrival() + age_limit {
                 return Retention::KeepRest;
             }
-            self.evictor.search_bytes = self.evictor.search_bytes.saturating_add(MARGIN_BYTES_PER_SEGMENT);
+            evictor.search_bytes = evictor.search_bytes.saturating_add(MARGIN_BYTES_PER_SEGMENT);
             if filter.check_protected(segment) || context.now < segment.get_last_write() + age_limit {
                 return Retention::Keep;
             }
+            if spared_count > 0 {
+                spared_count -= 1;
+                return Retention::Keep;
+            }
             quota_bytes = quota_bytes.saturating_sub(segment.count_allocated_bytes());
-            let newest_write = &mut self.evictor.newest_evicted_write;
-            *newest_write = Some(segment.get_last_write()).max(*newest_write);
+            evictor.newest_evicted_write = Some(segment.get_last_write()).max(evictor.newest_evicted_write);
             Retention::Evict
         });
-        self.evictor.has_unread_hole |= filter.has_unread_hole;
+        evictor.has_unread_hole |= filter.has_unread_hole;
         self.cache_bytes -= freed_bytes;
         self.update_tier(id);
         freed_bytes

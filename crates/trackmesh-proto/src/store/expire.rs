@@ -4,6 +4,7 @@ use crate::store::Eviction;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::evict::Selection;
 use super::protection::Protection;
 use super::{Readers, TrackId, TrackStore};
 use crate::Scope;
@@ -75,9 +76,8 @@ impl TrackStore {
             Duration::ZERO
         };
         let max_age = (context.timers.retention + recovery_time).max(context.timers.cache_duration);
-        if self.evict_segments(context, readers, id, max_age, Protection::OpenAndCurrentGroups, usize::MAX)
-            > 0
-        {
+        let selection = Selection::OlderThan(max_age);
+        if self.evict_segments(context, readers, id, Protection::OpenAndCurrentGroups, selection) > 0 {
             self.tracks[id.index()].eviction.get_or_insert(Eviction::Retention);
         }
         if let Some(gaps) = self.withdrawn_gaps.get_mut(&id) {

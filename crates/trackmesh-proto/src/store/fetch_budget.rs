@@ -13,7 +13,6 @@ use crate::{Seq, Timestamp};
 
 /// All reservations together take at most this fraction of the cache, apart from one record for each.
 const TOTAL_SHARE_DIVISOR: usize = 2;
-const TRACK_SHARE_DIVISOR: usize = 8;
 /// Bounds the effect of a wrong estimate of the size of the records.
 const MAX_RECORD_COUNT: u64 = 256;
 /// A reader that has stopped does not keep its share for longer.
@@ -54,7 +53,7 @@ impl TrackStore {
         let total_bytes = max_bytes / TOTAL_SHARE_DIVISOR;
         let free_bytes = total_bytes.saturating_sub(reserved_bytes - own.map_or(0, |own| own.byte_count));
         let fair_bytes = total_bytes / (reservations.len() + usize::from(own.is_none()));
-        let byte_count = free_bytes.min(fair_bytes).min(max_bytes / TRACK_SHARE_DIVISOR);
+        let byte_count = free_bytes.min(fair_bytes);
         let record_count =
             ((byte_count / self[id].log.estimate_record_bytes()) as u64).clamp(1, MAX_RECORD_COUNT);
         seqs.start..seqs.end.min(seqs.start + record_count)

@@ -27,6 +27,7 @@ pub(super) enum Protection {
 }
 
 /// Applies a [`Protection`] to the segments of one track.
+#[derive(Clone)]
 pub(super) struct SegmentFilter {
     protection: Protection,
     join_seq: Seq,
@@ -90,6 +91,12 @@ impl SegmentFilter {
             },
             has_unread_hole: false,
         }
+    }
+
+    /// Returns whether every segment after the last one that was checked is protected.
+    pub fn protects_later_segments(&self) -> bool {
+        self.is_after_cursor
+            && matches!(self.protection, Protection::UnreadRecords | Protection::UnreadRecordsOnly)
     }
 
     /// Returns whether `segment` is protected. It must be called for each segment in order of `seq`.

@@ -108,19 +108,24 @@ fn relay_keeps_the_start_of_a_fetch_that_exceeds_its_cache() {
     });
 }
 
-/// The cache holds 2.4 s of the tracks and the break lasts 3 s, so the origin fetches while live records fill its cache.
+/// The origin fetches a break of 6 s faster than it can pass it on, while live records fill its cache.
 #[test]
 fn relays_recover_many_tracks_from_a_break_that_exceeds_their_caches() {
     const TRACK_COUNT: usize = 300;
     const FRAME_BYTES: usize = 3_000;
     const BYTES_PER_SECOND: usize = TRACK_COUNT * FRAME_BYTES * 25;
-    run_cases([24, 8], |simulation, &cache_deciseconds| {
+    run_cases([(2_400, 2_048), (800, 1_024)], |simulation, &(cache_ms, min_bytes_per_visit)| {
         let world = &mut simulation.world;
-        let limits = Limits::default().with_cache_bytes(BYTES_PER_SECOND * cache_deciseconds / 10);
+        let limits = Limits::default().with_cache_bytes(BYTES_PER_SECOND * cache_ms / 1_000);
         let [origin, hub] = ["origin", "hub"].map(|name| add_limited_relay(world, name, limits.clone()));
-        let bytes_per_second = Some(BYTES_PER_SECOND as u64 * 3 / 2);
-        world.add_link(hub, origin, LinkConfig { bytes_per_second, ..LinkConfig::default() });
-        let publisher = world.add_publisher("publisher", &[origin]);
+        let build_link = |factor| LinkConfig {
+            bytes_per_second: Some(BYTES_PER_SECOND as u64 * factor),
+            window_bytes: 64 << 20,
+            ..LinkConfig::default()
+        };
+        world.add_link(hub, origin, build_link(2));
+        let publisher = world.add_publisher("publisher", &[]);
+        world.add_link(publisher, origin, build_link(10));
         let subscriber = world.add_subscriber("subscriber", &[hub]);
         simulation.set_interest(subscriber, &["/league"]);
         simulation.run_for(seconds(1))?;
@@ -132,15 +137,18 @@ fn relays_recover_many_tracks_from_a_break_that_exceeds_their_caches() {
         simulation.run_for(seconds(3))?;
         simulation.begin_faults();
         simulation.world.pause_node(hub);
-        simulation.run_for(seconds(3))?;
+        simulation.run_for(seconds(6))?;
         simulation.world.resume_node(hub);
-        simulation.end_faults(seconds(12))?;
+        simulation.end_faults(seconds(22))?;
 
         ensure!(list_gaps(simulation, subscriber).is_empty(), "the publisher had every record");
         let counters = simulation.world.get_metrics(origin).counters;
         let sent_bytes = counters["payload_bytes_sent"];
-        eprintln!("{cache_deciseconds}: {counters:?}");
         check_at_most("received bytes", counters["payload_bytes_received"], sent_bytes * 3 / 2)?;
-        check_at_most("visits", counters["eviction_visits"], counters["cache_bytes_evicted"] / 4096)
+        check_at_most(
+            "visits",
+            counters["eviction_visits"],
+            counters["cache_bytes_evicted"] / min_bytes_per_visit,
+        )
     });
 }
