@@ -1,20 +1,27 @@
 //! Offers viewers of one 3 Mbit/s broadcast to a MoQ server on this machine, and checks every frame.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use clap::Parser;
-use moq_tokio::moq_net::{Timestamp, origin, track};
+use moq_tokio::moq_net::{Timestamp, group, origin, track};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 const FRAME_RATE: u64 = 30;
 const FRAME_BYTES: usize = 12_500;
+/// That of 48 kHz Opus or AAC at 128 kbit/s. Each audio frame is a group.
+const AUDIO_FRAME_RATE: u64 = 50;
+const AUDIO_FRAME_BYTES: usize = 320;
+/// The UDP sockets of the viewers. One alone would limit them.
+const CLIENT_COUNT: usize = 32;
+const CLIENT_CACHE_BYTES: u64 = 2 << 20;
 /// A frame that is later than this counts as lost.
 const MAX_DELAY: Duration = Duration::from_secs(2);
 
@@ -32,9 +39,39 @@ struct Args {
     ramp_seconds: u64,
     #[arg(long, default_value_t = 10)]
     measured_seconds: u64,
+    /// Adds an audio track
+    #[arg(long)]
+    audio: bool,
     /// Passed by `cargo bench`
     #[arg(long, hide = true)]
     bench: bool,
+}
+
+#[derive(Clone, Copy)]
+struct TrackFormat {
+    name: &'static str,
+    frame_rate: u64,
+    frame_bytes: usize,
+    frames_per_group: u64,
+}
+
+const VIDEO: TrackFormat = TrackFormat {
+    name: "video",
+    frame_rate: FRAME_RATE,
+    frame_bytes: FRAME_BYTES,
+    frames_per_group: FRAME_RATE,
+};
+const AUDIO: TrackFormat = TrackFormat {
+    name: "audio",
+    frame_rate: AUDIO_FRAME_RATE,
+    frame_bytes: AUDIO_FRAME_BYTES,
+    frames_per_group: 1,
+};
+
+impl TrackFormat {
+    fn get_frame_time(self, start_time: Instant, frame_number: u64) -> Instant {
+        start_time + Duration::from_secs(frame_number) / self.frame_rate as u32
+    }
 }
 
 fn create_client(url: &url::Url) -> anyhow::Result<moq_tokio::Client> {
@@ -44,28 +81,62 @@ fn create_client(url: &url::Url) -> anyhow::Result<moq_tokio::Client> {
     Ok(config.init(Default::default())?)
 }
 
-fn get_frame_time(start_time: Instant, frame_number: u64) -> Instant {
-    start_time + Duration::from_secs(frame_number) / FRAME_RATE as u32
-}
-
-async fn publish_frames(url: url::Url, start_time: Instant) -> anyhow::Result<()> {
+async fn publish_broadcast(
+    url: url::Url,
+    formats: &[TrackFormat],
+    start_time: Instant,
+) -> anyhow::Result<()> {
     let origin = moq_tokio::origin::spawn();
-    let broadcast = origin.create_broadcast("load")?;
-    let (video, mut catalog) =
-        (broadcast.create_track("video", None)?, broadcast.create_track("catalog.json", None)?);
-    catalog.write_frame(Timestamp::now(), r#"{"track":"video"}"#)?;
+    let (broadcast, mut tasks) = (origin.create_broadcast("load")?, JoinSet::new());
+    let mut catalog = broadcast.create_track("catalog.json", None)?;
+    let entries = Vec::from_iter(formats.iter().map(|format| serde_json::json!({ "track": format.name })));
+    catalog.write_frame(Timestamp::now(), serde_json::json!({ "entries": entries }).to_string())?;
+    for &format in formats {
+        tasks.spawn(publish_frames(broadcast.create_track(format.name, None)?, format, start_time));
+    }
     broadcast.announce(origin::Route::default())?;
     let _connection = create_client(&url)?.with_publisher(&origin).connect(url);
+    tasks.join_next().await.context("no track")??
+}
+
+async fn publish_frames(
+    track: track::Producer,
+    format: TrackFormat,
+    start_time: Instant,
+) -> anyhow::Result<()> {
+    let mut frame_numbers = 0..;
     loop {
-        let mut group = video.append_group()?;
-        for frame_number in group.sequence * FRAME_RATE..(group.sequence + 1) * FRAME_RATE {
-            sleep_until(get_frame_time(start_time, frame_number)).await;
+        sleep_until(format.get_frame_time(start_time, frame_numbers.start)).await;
+        let mut group = track.append_group()?;
+        for frame_number in frame_numbers.by_ref().take(format.frames_per_group as usize) {
+            sleep_until(format.get_frame_time(start_time, frame_number)).await;
             group.write_frame(
                 Timestamp::now(),
-                Bytes::from(frame_number.to_be_bytes().repeat(FRAME_BYTES / 8)),
+                Bytes::from(frame_number.to_be_bytes().repeat(format.frame_bytes / 8)),
             )?;
         }
         group.finish()?;
+    }
+}
+
+/// Adds the frames of `seconds` that arrive in time to `frame_count`.
+async fn read_frames(
+    mut group: group::Consumer,
+    format: TrackFormat,
+    start_time: Instant,
+    seconds: Range<u64>,
+    frame_count: Arc<AtomicU64>,
+) {
+    for frame_number in group.sequence * format.frames_per_group.. {
+        let Ok(Some(frame)) = group.read_frame().await else { break };
+        let (words, _) = frame.payload.as_chunks();
+        assert!(
+            words.len() == format.frame_bytes / 8
+                && words.iter().all(|word| *word == frame_number.to_be_bytes())
+        );
+        let is_in_time = format.get_frame_time(start_time, frame_number).elapsed() < MAX_DELAY;
+        frame_count
+            .fetch_add((seconds.contains(&(frame_number / format.frame_rate)) && is_in_time).into(), Relaxed);
     }
 }
 
@@ -73,33 +144,41 @@ async fn publish_frames(url: url::Url, start_time: Instant) -> anyhow::Result<()
 async fn count_frames(
     client: moq_tokio::Client,
     url: url::Url,
+    formats: &[TrackFormat],
     start_time: Instant,
-    seconds: std::ops::Range<u64>,
+    seconds: Range<u64>,
 ) -> Result<u64, String> {
-    let (origin, frame_count) = (moq_tokio::origin::spawn(), Arc::new(AtomicU64::new(0)));
+    // Without a limit, each viewer would cache 30 s.
+    let config = origin::Config::default();
+    config.pool.resize(CLIENT_CACHE_BYTES);
+    let (origin, frame_count) = (moq_tokio::origin::spawn_config(config), Arc::new(AtomicU64::new(0)));
     let (connection, mut phase) = (client.with_subscriber(origin.clone()).connect(url), "refused");
-    let read_groups = async {
-        let track = origin.consume().routed_broadcast("load").await?.track("video")?;
-        let mut track = track.subscribe(track::Subscription::default().with_max_age(MAX_DELAY)).await?;
-        while let Some(mut group) = track.recv_group().await? {
-            phase = "closed";
-            let (frame_count, is_measured) = (frame_count.clone(), seconds.contains(&group.sequence));
-            tokio::spawn(async move {
-                for frame_number in group.sequence * FRAME_RATE.. {
-                    let Ok(Some(mut frame)) = group.read_frame().await else { break };
-                    assert_eq!(
-                        (frame.payload.len() / 8, frame.payload.get_u64()),
-                        (FRAME_BYTES / 8, frame_number)
-                    );
-                    let is_in_time = get_frame_time(start_time, frame_number).elapsed() < MAX_DELAY;
-                    frame_count.fetch_add((is_measured && is_in_time).into(), Relaxed);
+    let read_tracks = async {
+        let (broadcast, mut tasks) = (origin.consume().routed_broadcast("load").await?, JoinSet::new());
+        phase = "closed";
+        for &format in formats {
+            let request = broadcast
+                .track(format.name)?
+                .subscribe(track::Subscription::default().with_max_age(MAX_DELAY));
+            let (seconds, frame_count) = (seconds.clone(), frame_count.clone());
+            tasks.spawn(async move {
+                let mut track = request.await?;
+                while let Some(group) = track.recv_group().await? {
+                    tokio::spawn(read_frames(
+                        group,
+                        format,
+                        start_time,
+                        seconds.clone(),
+                        frame_count.clone(),
+                    ));
                 }
+                anyhow::Ok(())
             });
         }
-        anyhow::Ok(())
+        anyhow::Ok(tasks.join_all().await)
     };
     let session = async {
-        tokio::select! { result = connection.closed() => result, _ = read_groups => connection.closed().await }
+        tokio::select! { result = connection.closed() => result, _ = read_tracks => connection.closed().await }
     };
     match timeout_at(start_time + Duration::from_secs(seconds.end) + MAX_DELAY, session).await {
         Ok(result) => Err(format!("{phase}: {result:?}")),
@@ -114,14 +193,22 @@ fn read_cpu_seconds(pid: u32) -> anyhow::Result<f64> {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let Args { url, pid, viewers, ramp_seconds, measured_seconds, .. } = Args::parse();
+    let Args { url, pid, viewers, ramp_seconds, measured_seconds, audio, .. } = Args::parse();
+    let formats: &[_] = if audio { &[VIDEO, AUDIO] } else { &[VIDEO] };
     let _ = moq_tokio::crypto::install_default();
-    let (start_time, client, mut tasks) = (Instant::now(), create_client(&url)?, JoinSet::new());
-    let publisher = tokio::spawn(publish_frames(url.clone(), start_time));
+    let clients = (0..CLIENT_COUNT).map(|_| create_client(&url)).collect::<Result<Vec<_>, _>>()?;
+    let (start_time, mut tasks) = (Instant::now(), JoinSet::new());
+    let publisher = tokio::spawn(publish_broadcast(url.clone(), formats, start_time));
     let seconds = ramp_seconds + 2..ramp_seconds + 2 + measured_seconds;
     for index in 0..viewers {
         sleep_until(start_time + Duration::from_secs(ramp_seconds) * index / viewers).await;
-        tasks.spawn(count_frames(client.clone(), url.clone(), start_time, seconds.clone()));
+        tasks.spawn(count_frames(
+            clients[index as usize % CLIENT_COUNT].clone(),
+            url.clone(),
+            formats,
+            start_time,
+            seconds.clone(),
+        ));
     }
     let mut cpu_seconds = Vec::new();
     for second in [seconds.start, seconds.end] {
@@ -141,12 +228,13 @@ async fn main() -> anyhow::Result<()> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
     let peak_memory =
         status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no `VmHWM`")?.trim();
-    let expected_count = admitted_count * measured_seconds * FRAME_RATE;
+    let expected_count =
+        admitted_count * measured_seconds * formats.iter().map(|format| format.frame_rate).sum::<u64>();
     let core_count = (cpu_seconds[1] - cpu_seconds[0]) / measured_seconds as f64;
     println!(
         "{admitted_count} of {viewers} viewers lost {} of {expected_count} frames",
         expected_count - frame_count
     );
-    println!("{core_count:.2} cores, peak memory {peak_memory}, other viewers: {failures:?}");
+    println!("{core_count:.3} cores, peak memory {peak_memory}, other viewers: {failures:?}");
     Ok(())
 }

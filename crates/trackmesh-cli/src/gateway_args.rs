@@ -27,7 +27,7 @@ pub struct GatewayArgs {
     #[arg(long, env = "TRACKMESH_GATEWAY_KEY", value_name = "FILE", requires = "listen_cert")]
     pub listen_key: Option<PathBuf>,
 
-    /// Address of /readyz, /metrics and /v1/sessions; any but loopback is HTTPS and needs an admin token
+    /// Address of /readyz, /metrics, /v1/load and /v1/sessions; any but loopback is HTTPS and needs an admin token
     #[arg(long, env = "TRACKMESH_GATEWAY_ADMIN", value_name = "IP:PORT")]
     pub admin: Option<SocketAddr>,
 
@@ -44,6 +44,10 @@ pub struct GatewayArgs {
     #[arg(long, env = "TRACKMESH_GATEWAY_MAX_SESSIONS", value_name = "N", default_value_t = 16_384)]
     pub max_sessions: usize,
 
+    /// Send clients that find this gateway full to the one at this URL, such as https://gateway-2.example.net
+    #[arg(long, env = "TRACKMESH_GATEWAY_OVERFLOW_URL", value_name = "URL", value_parser = parse_overflow_url)]
+    pub overflow_url: Option<String>,
+
     /// MiB of groups kept for encoders and viewers [default: a quarter of the memory limit]
     #[arg(long, env = "TRACKMESH_GATEWAY_CACHE_MIB", value_name = "N", value_parser = clap::value_parser!(u32).range(16..))]
     pub cache_mib: Option<u32>,
@@ -58,4 +62,12 @@ pub struct GatewayArgs {
 
     #[command(flatten)]
     pub access: AccessSettings,
+}
+
+fn parse_overflow_url(url: &str) -> Result<String, &'static str> {
+    let authority = url.split_once("://").map(|(_, rest)| rest.trim_end_matches('/'));
+    match authority.is_some_and(|authority| !authority.is_empty() && !authority.contains(['/', '?', '#'])) {
+        true => Ok(url.into()),
+        false => Err("expected SCHEME://HOST[:PORT], to which each client's path and query are appended"),
+    }
 }

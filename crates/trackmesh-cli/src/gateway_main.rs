@@ -19,6 +19,9 @@ use crate::client_args::convert_error;
 use crate::error::CliError;
 use crate::gateway_args::GatewayArgs;
 
+/// The threads beside the workers. They receive the mesh's tracks, in a few tasks, and serve the admin API.
+const MAX_SHARED_THREADS: usize = 3;
+
 #[derive(Parser)]
 #[command(name = "trackmesh-gateway", version)]
 struct Cli {
@@ -38,15 +41,14 @@ fn main() -> ExitCode {
 }
 
 fn run_gateway(args: GatewayArgs) -> Result<(), CliError> {
+    let configured_count = std::env::var("TOKIO_WORKER_THREADS").ok().and_then(|count| count.parse().ok());
+    let worker_count = configured_count.unwrap_or(read_cpu_limit().ceil() as usize).max(1);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    // tokio's default rounds a fractional CPU quota down.
-    if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
-        builder.worker_threads(read_cpu_limit().ceil() as usize);
-    }
-    builder.enable_all().build()?.block_on(serve_clients(args))
+    builder.worker_threads(worker_count.min(MAX_SHARED_THREADS));
+    builder.enable_all().build()?.block_on(serve_clients(args, worker_count))
 }
 
-async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {
+async fn serve_clients(args: GatewayArgs, worker_count: usize) -> Result<(), CliError> {
     let signals = Signals::register()?;
     let descriptor_limit = raise_descriptor_limit()?;
     warn_if_bbr_unavailable();
@@ -60,6 +62,8 @@ async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {
         access: args.access,
         allowed_origins: args.allow_origin,
         max_sessions: args.max_sessions,
+        overflow_url: args.overflow_url,
+        worker_count,
         descriptor_limit,
         cache_bytes: args.cache_mib.map_or(compute_default_cache_bytes() as u64, |mib| u64::from(mib) << 20),
         relays: args.client.relays,

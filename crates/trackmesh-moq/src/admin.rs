@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
@@ -16,12 +16,15 @@ use trackmesh_admin::{Credentials, serve_routes};
 use trackmesh_auth::TokenVerifier;
 
 use crate::context::{Context, Phase};
+use crate::load::Load;
 use crate::refusal::Refusal;
 use crate::session_table::SessionStatus;
 
 pub(crate) async fn serve_api(listener: TcpListener, context: Arc<Context>) {
-    let protected =
-        Router::new().route("/metrics", get(get_metrics)).route("/v1/sessions", get(list_sessions));
+    let protected = Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/v1/sessions", get(list_sessions))
+        .route("/v1/load", get(get_load));
     let public = Router::new().route("/readyz", get(get_readiness));
     serve_routes(
         listener,
@@ -57,8 +60,48 @@ fn check_readiness(context: &Context) -> Result<(), &'static str> {
     }
 }
 
-async fn get_readiness(State(context): State<Arc<Context>>) -> (StatusCode, String) {
-    match check_readiness(&context) {
+/// The body of `GET /v1/load`.
+#[derive(serde::Serialize)]
+struct LoadStatus {
+    accepts_viewers: bool,
+    viewers: usize,
+    /// How many more like them fit.
+    spare_viewers: usize,
+    utilization_ratio: f64,
+    workers: usize,
+}
+
+impl LoadStatus {
+    fn measure_load(context: &Context) -> Self {
+        let Context { loads, sessions, config, .. } = context;
+        let spare_sessions = config.max_sessions.saturating_sub(sessions.count_sessions());
+        let spare_viewers = loads.iter().map(Load::estimate_spare_viewers).sum::<usize>().min(spare_sessions);
+        Self {
+            accepts_viewers: spare_viewers > 0 && check_readiness(context).is_ok(),
+            viewers: sessions.count_viewers(),
+            spare_viewers,
+            utilization_ratio: loads.iter().map(Load::get_utilization).sum::<f64>() / loads.len() as f64,
+            workers: loads.len(),
+        }
+    }
+}
+
+async fn get_load(State(context): State<Arc<Context>>) -> Json<LoadStatus> {
+    Json(LoadStatus::measure_load(&context))
+}
+
+async fn get_readiness(State(context): State<Arc<Context>>, uri: Uri) -> (StatusCode, String) {
+    let mut result = check_readiness(&context);
+    let mut parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    match parameters.find(|(name, _)| name == "role") {
+        None => {}
+        Some((_, role)) if role != "viewer" => {
+            return (StatusCode::BAD_REQUEST, "parameter `role` must be `viewer`\n".into());
+        }
+        Some(_) if LoadStatus::measure_load(&context).spare_viewers > 0 => {}
+        Some(_) => result = result.and(Err("no capacity for another viewer")),
+    }
+    match result {
         Ok(()) => (StatusCode::OK, "ready\n".into()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }
@@ -91,13 +134,18 @@ async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
         ("cache_bytes", "The cached groups of encoders and viewers.", context.memory.get_used_bytes() as f64),
         (
             "utilization_ratio",
-            "The share of time in which the threads are busy.",
-            context.load.get_utilization(),
+            "The share of time in which the workers are busy, without handshakes.",
+            LoadStatus::measure_load(&context).utilization_ratio,
         ),
     ];
     let counters = [
         ("source_switches", "Changes of a broadcast's source.", switches.count_switches()),
         ("accepted_sessions", "Sessions established.", totals.accepted_count),
+        (
+            "skipped_groups",
+            "Groups that a slow viewer did not get within its max age.",
+            context.loads.iter().map(|load| load.traffic.count_skipped_groups()).sum(),
+        ),
         ("sent_bytes", "Bytes sent to clients over QUIC.", totals.bytes_sent),
         ("received_bytes", "Bytes received from clients over QUIC.", totals.bytes_received),
     ];

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use rustls::ServerConfig;
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, ProducesTickets, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use trackmesh_auth::{
     AuthError, Pem, find_chain_expiry, parse_certified_key, parse_relay_id, parse_validity_start,
@@ -29,6 +29,7 @@ pub(crate) struct Certificate {
     /// `None` for a generated certificate.
     pub files: Option<CertificateFiles>,
     key: Mutex<Arc<CertifiedKey>>,
+    ticketer: Arc<dyn ProducesTickets>,
 }
 
 impl Certificate {
@@ -40,7 +41,8 @@ impl Certificate {
                 "`--listen-key` is a relay's key, which can read and publish every track; use `trackmesh cert gateway`"
             );
         }
-        Ok(Self { key: Mutex::new(key.into()), files })
+        let ticketer = rustls::crypto::ring::Ticketer::new().expect("the system has a source of randomness");
+        Ok(Self { key: Mutex::new(key.into()), files, ticketer })
     }
 
     /// Reads the files again, or renews a generated certificate if that is due. An error changes nothing.
@@ -87,6 +89,9 @@ impl Certificate {
             .with_no_client_auth()
             .with_cert_resolver(self.clone());
         config.alpn_protocols = protocols.into_iter().map(Vec::from).collect();
+        // A viewer that returns skips the signature and the certificate chain. Tickets need no memory for each.
+        config.ticketer = self.ticketer.clone();
+        config.send_tls13_tickets = 1;
         config.into()
     }
 }

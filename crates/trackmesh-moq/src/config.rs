@@ -29,6 +29,10 @@ pub struct GatewayConfig {
     /// Tracks to request from every published broadcast, besides those that its catalog names.
     pub extra_track_names: Vec<String>,
     pub max_sessions: usize,
+    /// Where a client that finds the gateway full is sent, with its own path and query.
+    pub overflow_url: Option<String>,
+    /// The threads that run sessions.
+    pub worker_count: usize,
     /// The process's `RLIMIT_NOFILE`.
     pub descriptor_limit: u64,
     /// Bounds the groups that are kept for encoders and viewers.

@@ -11,6 +11,7 @@ use crate::certificate::Certificate;
 use crate::config::GatewayConfig;
 use crate::descriptors::DescriptorBudget;
 use crate::egress::EgressHandle;
+use crate::lite::SharedListings;
 use crate::load::Load;
 use crate::memory::MemoryBudget;
 use crate::session_table::SessionTable;
@@ -27,8 +28,10 @@ pub(crate) struct Context {
     pub reloads: Notify,
     pub phase: watch::Sender<Phase>,
     pub egress: EgressHandle,
+    pub listings: SharedListings,
     pub sessions: SessionTable,
-    pub load: Load,
+    /// By worker.
+    pub loads: Vec<Load>,
     pub memory: MemoryBudget,
     pub descriptors: DescriptorBudget,
 }

@@ -8,6 +8,14 @@ use trackmesh_service::count_session_descriptors;
 
 use crate::refusal::Refusal;
 
+/// A worker's UDP socket, and those of its runtime.
+const WORKER_DESCRIPTOR_COUNT: usize = 5;
+
+/// Returns the number of workers that leave most of `descriptor_limit` to clients.
+pub(crate) fn count_max_workers(descriptor_limit: u64) -> usize {
+    usize::try_from(descriptor_limit).unwrap_or(usize::MAX) / (8 * WORKER_DESCRIPTOR_COUNT)
+}
+
 pub(crate) struct DescriptorBudget {
     descriptor_limit: u64,
     shared_permits: Arc<Semaphore>,
@@ -16,9 +24,10 @@ pub(crate) struct DescriptorBudget {
 }
 
 impl DescriptorBudget {
-    pub(crate) fn new(descriptor_limit: u64, relay_count: usize) -> Self {
+    pub(crate) fn new(descriptor_limit: u64, relay_count: usize, worker_count: usize) -> Self {
         // Each thread keeps its scheduler statistics open, and the subscriber and the watcher dial every relay.
-        let own_count = Handle::current().metrics().num_workers() + 2 * relay_count;
+        let thread_count = Handle::current().metrics().num_workers() + worker_count;
+        let own_count = thread_count + WORKER_DESCRIPTOR_COUNT * worker_count + 2 * relay_count;
         let shared_count = count_session_descriptors(descriptor_limit).saturating_sub(own_count).max(1);
         let reserved_count = usize::try_from(descriptor_limit / 8).unwrap_or(usize::MAX);
         let [shared_permits, reserved_permits] = [shared_count, reserved_count]

@@ -1,6 +1,6 @@
 //! A gateway that attaches Media over QUIC (MoQ) clients to a trackmesh relay.
 //!
-//! `quic` and `web` accept connections, `access` and `load` admit each, and `session` runs it. `ingest`
+//! Each `worker` is a thread with its own sessions. `quic` and `web` accept connections, `access` and `load` admit each, and `session` runs it. `ingest`
 //! copies a client's broadcasts into the mesh, and `egress` serves the mesh's tracks to all viewers.
 //! `message` defines how a MoQ track is carried in between. `lite` handles what differs between moq-lite viewers.
 
@@ -27,9 +27,11 @@ mod reload;
 mod server;
 mod session;
 mod session_table;
+mod steering;
 mod url_query;
 mod web;
 mod websocket;
+mod worker;
 
 pub use certificate::CertificateFiles;
 pub use config::{GatewayConfig, GatewayError};

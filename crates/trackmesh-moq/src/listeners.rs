@@ -4,9 +4,11 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
+use moq_tokio::bind::Udp;
 use tokio::net::TcpListener;
 
 use crate::config::GatewayError;
+use crate::steering::attach_steering;
 
 /// Bounds the ports tried for port 0. If half of all UDP ports are in use, 1 start in 4 billion fails.
 const MAX_BIND_ATTEMPTS: usize = 32;
@@ -14,12 +16,15 @@ const MAX_BIND_ATTEMPTS: usize = 32;
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// Holds a storm of viewers. The kernel lowers it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 65_535;
+
 /// Returns the bound address and its sockets. For port 0 the kernel picks a port that is free for
 /// TCP alone, so another is requested if it is in use for UDP.
-pub(crate) async fn bind_listeners(
+pub(crate) async fn bind_listeners<U>(
     listen: SocketAddr,
-    mut bind_udp: impl FnMut(SocketAddr) -> io::Result<UdpSocket>,
-) -> Result<(SocketAddr, TcpListener, UdpSocket), GatewayError> {
+    mut bind_udp: impl FnMut(SocketAddr) -> io::Result<U>,
+) -> Result<(SocketAddr, TcpListener, U), GatewayError> {
     let mut attempt_count = 0;
     loop {
         attempt_count += 1;
@@ -38,13 +43,19 @@ pub(crate) async fn bind_listeners(
 pub(crate) async fn bind_tcp_listener(listen: SocketAddr) -> Result<(SocketAddr, TcpListener), GatewayError> {
     let bind = || {
         let listener = moq_tokio::bind::tcp(listen)?;
+        socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         Ok((listener.local_addr()?, TcpListener::from_std(listener)?))
     };
     wait_for_port(listen, bind).await.map_err(|error| GatewayError::TcpListener(listen, error))
 }
 
-pub(crate) fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    moq_tokio::bind::udp(moq_tokio::bind::Udp::new(address))
+/// Returns one socket for each of `worker_count` workers, in the order by which packets are steered.
+pub(crate) fn bind_udp_sockets(address: SocketAddr, worker_count: usize) -> io::Result<Vec<UdpSocket>> {
+    // A socket with `SO_REUSEPORT` would join the group of a gateway that is still closing, where this one fails.
+    let options = Udp::new(UdpSocket::bind(address)?.local_addr()?).with_reuse_port(true);
+    let sockets = (0..worker_count).map(|_| moq_tokio::bind::udp(options)).collect::<io::Result<Vec<_>>>()?;
+    attach_steering(&sockets[0], worker_count)?;
+    Ok(sockets)
 }
 
 async fn wait_for_port<T>(listen: SocketAddr, mut bind: impl FnMut() -> io::Result<T>) -> io::Result<T> {
@@ -76,7 +87,7 @@ mod tests {
             if udp_sockets.len() < conflict_count {
                 udp_sockets.push(UdpSocket::bind(address));
             }
-            bind_udp_socket(address)
+            Ok(bind_udp_sockets(address, 1)?.remove(0))
         };
         bind_listeners((Ipv4Addr::LOCALHOST, 0).into(), bind_udp).await
     }

@@ -1,11 +1,15 @@
-//! Admits viewers only as fast as spare CPU allows, and finds an overload that admitted ones have caused.
+//! Measures each worker's load. Admits viewers as fast as its spare CPU allows, and closes those that it cannot serve.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
+use tokio::runtime::RuntimeMetrics;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use trackmesh_transport::read_cpu_limit;
@@ -13,59 +17,155 @@ use trackmesh_transport::read_cpu_limit;
 use crate::context::Context;
 use crate::refusal::Refusal;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// It spans a usual keyframe interval.
-const SAMPLE_COUNT: usize = 8;
+const SAMPLE_COUNT: usize = 20;
+/// The newest samples, which show a rising load.
+const RECENT_SAMPLE_COUNT: usize = 4;
+/// A viewer has begun to play, and so to cause load, this many samples after its admission.
+const JOIN_SAMPLE_COUNT: usize = 5;
 /// No viewer is admitted above this share of busy time. The rest absorbs keyframes and refused handshakes.
 const TARGET_UTILIZATION: f64 = 0.8;
-/// Viewers are closed once every sample is above this share.
+/// Viewers that fall behind are closed once every sample is above this share.
 const OVERLOAD_UTILIZATION: f64 = 0.97;
-/// Admissions in one interval for each spare core. At 3 Mbit/s they use about a quarter of it.
-const ADMISSIONS_PER_CORE: f64 = 50.0;
-/// This many viewers are admitted and kept at any load, of which they cannot be the cause.
+/// Admissions in one interval on an idle worker whose viewers' cost is unknown. At 3 Mbit/s they use 2% of it.
+const MIN_ADMISSION_RATE: f64 = 10.0;
+/// The same if viewers are known to be cheap. Their handshakes then take most of the interval.
+const MAX_ADMISSION_RATE: f64 = 250.0;
+/// Handshakes in one interval beyond the admissions, about a tenth of it. They let encoders in, and give refusals a code.
+const EXTRA_HANDSHAKE_COUNT: usize = 15;
+/// A worker admits and keeps this many viewers at any load, of which they cannot be the cause.
 const MIN_VIEWERS: usize = 16;
-/// An overload closes one viewer in this many.
-const SHEDDING_DIVISOR: usize = 5;
-/// How long a viewer waits for admission before it is refused.
+/// Viewers keep up while they get this share of their tracks.
+const MIN_DELIVERED_SHARE: f64 = 0.98;
+/// The viewers that an overload leaves need this share of what the worker has delivered.
+const KEPT_SHARE: f64 = 0.9;
+/// The share of viewers that an overload closes if their delivery is unknown, and the most.
+const DEFAULT_CLOSED_SHARE: f64 = 0.2;
+const MAX_CLOSED_SHARE: f64 = 0.5;
+/// How long a viewer waits for admission after its handshake.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The load of one worker.
 pub(crate) struct Load {
+    pub traffic: Arc<Traffic>,
     admissions: Semaphore,
+    handshakes: Semaphore,
+    /// Viewers that wait for `admissions`.
+    waiting_count: AtomicUsize,
+    handshake_nanoseconds: AtomicU64,
     samples: Mutex<Samples>,
 }
 
-/// The recent shares of time in which the runtime's threads were busy or waiting for a core.
+/// What the moq-lite viewers of one worker have been due, and have been sent.
 #[derive(Default)]
-struct Samples(VecDeque<f64>);
+pub(crate) struct Traffic {
+    offered_bytes: AtomicU64,
+    delivered_bytes: AtomicU64,
+    skipped_group_count: AtomicU64,
+}
+
+impl Traffic {
+    pub(crate) fn record_offer(&self, byte_count: usize) {
+        self.offered_bytes.fetch_add(byte_count as u64, Relaxed);
+    }
+
+    pub(crate) fn record_delivery(&self, byte_count: u64) {
+        self.delivered_bytes.fetch_add(byte_count, Relaxed);
+    }
+
+    pub(crate) fn record_skipped_group(&self) {
+        self.skipped_group_count.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn count_skipped_groups(&self) -> u64 {
+        self.skipped_group_count.load(Relaxed)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    /// The share of time in which the worker was busy or waiting for a core.
+    busy_share: f64,
+    /// The same without handshakes.
+    utilization: f64,
+    viewer_count: usize,
+    offered_bytes: u64,
+    delivered_bytes: u64,
+}
+
+/// The newest first.
+#[derive(Default)]
+struct Samples {
+    samples: VecDeque<Sample>,
+    /// How many of the newest are saturated, and follow the last closing of viewers.
+    overload_count: usize,
+}
 
 impl Samples {
-    fn push_sample(&mut self, utilization: f64) {
-        self.0.truncate(SAMPLE_COUNT - 1);
-        self.0.push_front(utilization);
+    fn push_sample(&mut self, sample: Sample) {
+        self.samples.truncate(SAMPLE_COUNT + JOIN_SAMPLE_COUNT - 1);
+        self.samples.push_front(sample);
+        let recent = self.samples.iter().take(RECENT_SAMPLE_COUNT);
+        let is_saturated = recent.map(|sample| sample.busy_share).sum::<f64>()
+            > OVERLOAD_UTILIZATION * RECENT_SAMPLE_COUNT as f64
+            && self.get_utilization() > TARGET_UTILIZATION;
+        self.overload_count = if is_saturated { self.overload_count + 1 } else { 0 };
     }
 
-    /// Returns the mean, or the last sample if the load is rising.
+    fn get_mean_utilization(&self, count: usize) -> f64 {
+        let samples = self.samples.iter().take(count);
+        samples.clone().map(|sample| sample.utilization).sum::<f64>() / samples.len().max(1) as f64
+    }
+
+    /// Returns the mean, or the recent one if the load is rising.
     fn get_utilization(&self) -> f64 {
-        self.0.front().map_or(0.0, |last| last.max(self.0.iter().sum::<f64>() / self.0.len() as f64))
+        self.get_mean_utilization(SAMPLE_COUNT).max(self.get_mean_utilization(RECENT_SAMPLE_COUNT))
     }
 
-    fn count_admissions(&self, core_count: f64) -> usize {
-        ((TARGET_UTILIZATION - self.get_utilization()) * core_count * ADMISSIONS_PER_CORE) as usize
+    /// Returns how many more viewers like the present ones fit. All load is charged to those that have begun to play.
+    fn estimate_spare_viewers(&self) -> f64 {
+        let estimate_capacity = |count| {
+            let samples = self.samples.iter().skip(JOIN_SAMPLE_COUNT).take(count);
+            let playing_count =
+                samples.map(|sample| sample.viewer_count).sum::<usize>() as f64 / count as f64;
+            playing_count * TARGET_UTILIZATION / self.get_mean_utilization(count).max(1e-3)
+        };
+        let capacity = estimate_capacity(SAMPLE_COUNT).min(estimate_capacity(RECENT_SAMPLE_COUNT));
+        (capacity - self.samples.front().map_or(0, |sample| sample.viewer_count) as f64).max(0.0)
     }
 
-    /// Returns how many of `viewer_count` to close. Samples from before that cannot cause it again.
-    fn take_excess_count(&mut self, viewer_count: usize) -> usize {
-        if self.0.iter().filter(|sample| **sample > OVERLOAD_UTILIZATION).count() < SAMPLE_COUNT {
+    fn count_admissions(&self) -> usize {
+        let spare_share = (TARGET_UTILIZATION - self.get_utilization()).max(0.0) / TARGET_UTILIZATION;
+        let estimate = self.estimate_spare_viewers().min(spare_share * MAX_ADMISSION_RATE);
+        estimate.max(spare_share * MIN_ADMISSION_RATE) as usize
+    }
+
+    /// Returns how many viewers to close. A saturated worker whose viewers keep up, or are catching up, closes none.
+    fn take_excess_count(&mut self) -> usize {
+        if self.overload_count < SAMPLE_COUNT {
             return 0;
         }
-        self.0.truncate(1);
-        (viewer_count / SHEDDING_DIVISOR).min(viewer_count.saturating_sub(MIN_VIEWERS))
+        let sum_bytes =
+            |get: fn(&Sample) -> u64| self.samples.iter().take(SAMPLE_COUNT).map(get).sum::<u64>() as f64;
+        let delivered_share =
+            sum_bytes(|sample| sample.delivered_bytes) / sum_bytes(|sample| sample.offered_bytes);
+        let closed_share = match delivered_share {
+            share if !share.is_finite() => DEFAULT_CLOSED_SHARE,
+            share if share >= MIN_DELIVERED_SHARE => return 0,
+            share => (1.0 - KEPT_SHARE * share).min(MAX_CLOSED_SHARE),
+        };
+        self.overload_count = 0;
+        let viewer_count = self.samples[0].viewer_count;
+        ((viewer_count as f64 * closed_share) as usize).min(viewer_count.saturating_sub(MIN_VIEWERS))
     }
 }
 
 impl Default for Load {
     fn default() -> Self {
-        Self { admissions: Semaphore::new(0), samples: Mutex::default() }
+        let (traffic, waiting_count, handshake_nanoseconds, samples) = Default::default();
+        let [admissions, handshakes] = [0, EXTRA_HANDSHAKE_COUNT].map(Semaphore::new);
+        Self { traffic, admissions, handshakes, waiting_count, handshake_nanoseconds, samples }
     }
 }
 
@@ -74,9 +174,38 @@ impl Load {
         self.samples.lock().get_utilization()
     }
 
-    /// `viewer_count` is the number of admitted viewers.
+    /// Returns 0 if viewers are refused. The estimate is low while there are few.
+    pub(crate) fn estimate_spare_viewers(&self) -> usize {
+        let samples = self.samples.lock();
+        let guaranteed_count =
+            MIN_VIEWERS.saturating_sub(samples.samples.front().map_or(0, |sample| sample.viewer_count));
+        match samples.count_admissions() {
+            0 => guaranteed_count,
+            count => count.max(guaranteed_count).max(samples.estimate_spare_viewers() as usize),
+        }
+    }
+
+    /// Waits until there is CPU for another handshake.
+    pub(crate) async fn admit_handshake(&self) {
+        self.handshakes.acquire().await.expect("the semaphore is never closed").forget();
+    }
+
+    /// Runs `handshake`, whose time does not count as viewers' load.
+    pub(crate) async fn measure_handshake<T>(&self, handshake: impl Future<Output = T>) -> T {
+        let mut handshake = pin!(handshake);
+        poll_fn(|context| {
+            let start_time = Instant::now();
+            let result = handshake.as_mut().poll(context);
+            self.handshake_nanoseconds.fetch_add(start_time.elapsed().as_nanos() as u64, Relaxed);
+            result
+        })
+        .await
+    }
+
+    /// `viewer_count` is the number of the worker's viewers.
     pub(crate) async fn admit_viewer(&self, viewer_count: usize) -> Result<(), Refusal> {
         if viewer_count >= MIN_VIEWERS {
+            let _waiter = Waiter::new(&self.waiting_count);
             let Ok(Ok(permit)) = timeout(ADMISSION_TIMEOUT, self.admissions.acquire()).await else {
                 return Err(Refusal::Overloaded);
             };
@@ -84,31 +213,67 @@ impl Load {
         }
         Ok(())
     }
+
+    /// Replaces the permits of the previous interval. Returns how many viewers to close.
+    fn apply_sample(&self, sample: Sample) -> usize {
+        let mut samples = self.samples.lock();
+        samples.push_sample(sample);
+        let admission_count = samples.count_admissions();
+        let handshake_count =
+            admission_count.saturating_sub(self.waiting_count.load(Relaxed)) + EXTRA_HANDSHAKE_COUNT;
+        for (permits, count) in [(&self.admissions, admission_count), (&self.handshakes, handshake_count)] {
+            permits.forget_permits(usize::MAX);
+            permits.add_permits(count);
+        }
+        samples.take_excess_count()
+    }
 }
 
-pub(crate) async fn follow_load(context: Arc<Context>) {
-    let (Context { load, sessions, .. }, metrics) = (&*context, Handle::current().metrics());
-    let worker_count = metrics.num_workers();
-    // A quota of 1.5 cores has two threads, and throttles them once they are 75% busy.
-    let core_count = read_cpu_limit().min(worker_count as f64);
+/// Is counted for as long as it exists.
+struct Waiter<'a>(&'a AtomicUsize);
+
+impl<'a> Waiter<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+/// `metrics` has those of each worker's runtime.
+pub(crate) async fn follow_load(context: Arc<Context>, metrics: Vec<RuntimeMetrics>) {
+    // A quota of 1.5 cores has two workers, and throttles them once they are 75% busy.
+    let cores_per_worker = (read_cpu_limit() / metrics.len() as f64).min(1.0);
     let read_clocks = || {
-        (
-            Instant::now(),
-            (0..worker_count).map(|index| metrics.worker_total_busy_duration(index)).sum::<Duration>(),
-            context.egress.get_busy_duration(),
-        )
+        let busy_durations =
+            Vec::from_iter(metrics.iter().map(|metrics| metrics.worker_total_busy_duration(0)));
+        (Instant::now(), context.egress.get_busy_duration(), busy_durations)
     };
+    let mut clocks = read_clocks();
     loop {
-        load.admissions.forget_permits(usize::MAX);
-        load.admissions.add_permits(load.samples.lock().count_admissions(core_count));
-        let (start_time, start_busy_time, start_egress_time) = read_clocks();
         sleep(SAMPLE_INTERVAL).await;
-        let (end_time, end_busy_time, end_egress_time) = read_clocks();
-        let mut samples = load.samples.lock();
-        let busy_core_count = (end_busy_time - start_busy_time).div_duration_f64(end_time - start_time);
-        let egress_share = (end_egress_time - start_egress_time).div_duration_f64(end_time - start_time);
-        samples.push_sample((busy_core_count / core_count).max(egress_share.min(1.0)));
-        sessions.close_newest_viewers(samples.take_excess_count(sessions.count_viewers()));
+        let (start_time, start_egress_time, start_busy_times) = std::mem::replace(&mut clocks, read_clocks());
+        let compute_share = |duration: Duration| duration.div_duration_f64(clocks.0 - start_time);
+        let egress_share = compute_share(clocks.1 - start_egress_time).min(1.0);
+        for (index, load) in context.loads.iter().enumerate() {
+            let busy_time = clocks.2[index] - start_busy_times[index];
+            let handshake_time = Duration::from_nanos(load.handshake_nanoseconds.swap(0, Relaxed));
+            let [busy_share, utilization] = [busy_time, busy_time.saturating_sub(handshake_time)]
+                .map(|duration| (compute_share(duration) / cores_per_worker).max(egress_share));
+            let excess_count = load.apply_sample(Sample {
+                busy_share,
+                utilization,
+                viewer_count: context.sessions.count_worker_viewers(index),
+                offered_bytes: load.traffic.offered_bytes.swap(0, Relaxed),
+                delivered_bytes: load.traffic.delivered_bytes.swap(0, Relaxed),
+            });
+            context.sessions.close_newest_viewers(index, excess_count);
+        }
     }
 }
 
@@ -116,22 +281,43 @@ pub(crate) async fn follow_load(context: Arc<Context>) {
 mod tests {
     use super::*;
 
-    /// Offers viewers without limit to 2 cores for 30 s. Returns how many are closed, and the last utilization.
-    fn simulate_load(mut viewer_count: usize, cores_per_viewer: f64) -> (usize, f64) {
+    /// The share of an interval that a join takes, beyond its handshake.
+    const JOIN_COST: f64 = 0.002;
+
+    struct Outcome {
+        viewer_count: usize,
+        closed_count: usize,
+        utilization: f64,
+    }
+
+    /// Offers viewers without limit to one worker. Each begins to cost `viewer_cost` 300 ms after its admission.
+    fn simulate_load(viewer_count: usize, viewer_cost: f64, duration: Duration) -> Outcome {
         let (mut samples, mut closed_count) = (Samples::default(), 0);
-        for _ in 0..120 {
-            samples.push_sample((viewer_count as f64 * cores_per_viewer / 2.0).min(1.0));
-            let excess_count = samples.take_excess_count(viewer_count);
+        let mut counts = VecDeque::from([viewer_count; 4]);
+        for _ in 0..duration.div_duration_f64(SAMPLE_INTERVAL) as usize {
+            let (viewer_count, join_count) = (counts[0], counts[0].saturating_sub(counts[1]));
+            let demand = counts[3].min(viewer_count) as f64 * viewer_cost + join_count as f64 * JOIN_COST;
+            let utilization = demand.min(1.0);
+            let [offered_bytes, delivered_bytes] = [demand, utilization].map(|share| (share * 1e9) as u64);
+            samples.push_sample(Sample {
+                busy_share: utilization,
+                utilization,
+                viewer_count,
+                offered_bytes,
+                delivered_bytes,
+            });
+            let excess_count = samples.take_excess_count();
             closed_count += excess_count;
-            viewer_count = viewer_count + samples.count_admissions(2.0) - excess_count;
+            counts.push_front(viewer_count + samples.count_admissions() - excess_count);
         }
-        (closed_count, samples.get_utilization())
+        Outcome { viewer_count: counts[0], closed_count, utilization: samples.get_utilization() }
     }
 
     #[test]
     fn approaches_the_target_without_closing_a_viewer() {
-        for cores_per_viewer in [0.001, 0.005, 0.02] {
-            let (closed_count, utilization) = simulate_load(0, cores_per_viewer);
+        for viewer_cost in [0.0001, 0.001, 0.0025, 0.01] {
+            let Outcome { closed_count, utilization, .. } =
+                simulate_load(0, viewer_cost, Duration::from_secs(30));
             assert!(
                 closed_count == 0 && (0.75..0.85).contains(&utilization),
                 "{closed_count}, {utilization}"
@@ -140,9 +326,34 @@ mod tests {
     }
 
     #[test]
-    fn closes_viewers_that_were_admitted_while_idle() {
-        let (closed_count, utilization) = simulate_load(800, 0.005);
-        assert!((400..500).contains(&closed_count) && utilization < OVERLOAD_UTILIZATION, "{closed_count}");
+    fn admits_a_storm_of_cheap_viewers() {
+        let Outcome { viewer_count, .. } = simulate_load(0, 0.0001, Duration::from_secs(5));
+        assert!(viewer_count >= 2500, "{viewer_count}");
+    }
+
+    #[test]
+    fn closes_only_the_excess_of_viewers_that_were_admitted_while_idle() {
+        for initial_count in [450, 700, 1200] {
+            let Outcome { closed_count, utilization, .. } =
+                simulate_load(initial_count, 0.0025, Duration::from_secs(6));
+            let kept_count = initial_count - closed_count;
+            assert!((340..=400).contains(&kept_count), "{kept_count} of {initial_count}, {utilization}");
+        }
+    }
+
+    #[test]
+    fn closes_no_viewer_while_all_keep_up() {
+        let mut samples = Samples::default();
+        for _ in 0..2 * SAMPLE_COUNT {
+            samples.push_sample(Sample {
+                busy_share: 1.0,
+                utilization: 1.0,
+                viewer_count: 500,
+                offered_bytes: 9,
+                delivered_bytes: 9,
+            });
+            assert_eq!((samples.take_excess_count(), samples.count_admissions()), (0, 0));
+        }
     }
 
     #[tokio::test(start_paused = true)]

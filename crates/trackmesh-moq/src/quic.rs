@@ -17,19 +17,17 @@ use web_transport_moq::{Request, Session};
 use crate::certificate::Certificate;
 use crate::context::Context;
 use crate::session::{ClientSession, HandshakeError, Link, Transport, accept_session};
+use crate::steering::WorkerIdGenerator;
 
 /// What a client may have in flight before it publishes.
 const INITIAL_RECEIVE_WINDOW: u32 = 256 << 10;
 /// It carries 640 Mbit/s at a round trip of 200 ms.
 const ENCODER_RECEIVE_WINDOW: u32 = 16 << 20;
-/// The bounds of a session's unacknowledged data, which is a copy: 10 and 80 Mbit/s at a round trip of 200 ms.
-const MIN_SEND_WINDOW: u64 = 256 << 10;
-const MAX_SEND_WINDOW: u64 = 2 << 20;
+/// The bounds of a session's unacknowledged data: 20 and 640 Mbit/s at a round trip of 200 ms.
+const MIN_SEND_WINDOW: u64 = 512 << 10;
+const MAX_SEND_WINDOW: u64 = 16 << 20;
 
-pub(crate) fn create_endpoint(
-    socket: UdpSocket,
-    certificate: &Arc<Certificate>,
-) -> io::Result<noq::Endpoint> {
+pub(crate) fn build_server_config(certificate: &Arc<Certificate>) -> io::Result<noq::ServerConfig> {
     let tls =
         certificate.build_server_config(moq_net::ALPNS.iter().copied().chain([web_transport_moq::ALPN]));
     let (defaults, max_streams) =
@@ -46,10 +44,21 @@ pub(crate) fn create_endpoint(
     let mut config =
         noq::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).map_err(io::Error::other)?));
     config.transport_config(transport.into());
-    noq::Endpoint::new(noq::EndpointConfig::default(), Some(config), socket, Arc::new(noq::TokioRuntime))
+    Ok(config)
 }
 
-/// Fits the buffers of `connection` to its role, and to `send_bytes`, its share of the memory for sending.
+pub(crate) fn create_endpoint(
+    socket: UdpSocket,
+    server_config: noq::ServerConfig,
+    worker_index: usize,
+    worker_count: usize,
+) -> io::Result<noq::Endpoint> {
+    let mut config = noq::EndpointConfig::default();
+    config.cid_generator(Arc::new(move || Box::new(WorkerIdGenerator { worker_index, worker_count })));
+    noq::Endpoint::new(config, Some(server_config), socket, Arc::new(noq::TokioRuntime))
+}
+
+/// Fits the buffers of `connection` to its role, and to the `send_bytes` that it should have in flight.
 pub(crate) fn resize_windows(connection: &noq::Connection, is_encoder: bool, send_bytes: u64) {
     connection.set_send_window(send_bytes.clamp(MIN_SEND_WINDOW, MAX_SEND_WINDOW));
     if is_encoder {
@@ -60,6 +69,7 @@ pub(crate) fn resize_windows(connection: &noq::Connection, is_encoder: bool, sen
 /// Returns `None` if the client is refused.
 pub(crate) async fn accept_connection(
     context: Arc<Context>,
+    worker_index: usize,
     incoming: noq::Incoming,
 ) -> Result<Option<ClientSession>, HandshakeError> {
     let address = incoming.remote_address();
@@ -67,6 +77,7 @@ pub(crate) async fn accept_connection(
     let handshake = connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
     let mut link = Link {
         address,
+        worker_index,
         transport: Transport::Quic,
         target: String::new(),
         connection: Some(connection.clone()),

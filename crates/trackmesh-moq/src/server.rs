@@ -1,54 +1,47 @@
 //! The gateway's start, accept loop, reload and shutdown.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::net::TcpListener;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tracing::Instrument;
-use tracing::field::{Empty, display};
+use tracing::field::display;
 use trackmesh_auth::AccessPolicy;
 use trackmesh_service::{Signal, Signals, log_limited};
-use web_transport_moq::noq;
 
 use crate::certificate::Certificate;
 use crate::config::{GatewayConfig, GatewayError};
 use crate::context::{Context, Phase};
-use crate::descriptors::DescriptorBudget;
+use crate::descriptors::{DescriptorBudget, count_max_workers};
 use crate::egress::Egress;
-use crate::listeners::{bind_listeners, bind_tcp_listener, bind_udp_socket};
+use crate::listeners::{bind_listeners, bind_tcp_listener, bind_udp_sockets};
 use crate::memory::{MemoryBudget, follow_memory};
-use crate::refusal::Refusal;
 use crate::reload::{follow_certificate, reload_until_stop};
-use crate::session::{ClientSession, HandshakeError};
+use crate::session_table::SessionTable;
+use crate::steering::MAX_WORKERS;
 use crate::web::WebServer;
+use crate::worker::WorkerHandle;
 use crate::{admin, load, quic};
 
-/// Connections beyond `max_sessions` that may be in their handshake. A further one is closed at once.
-const MAX_PENDING_CONNECTIONS: usize = 4096;
-/// Bounds the TLS, HTTP and MoQ handshakes and the wait for admission together.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keeps the accept loop from spinning while the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// The time in which closes reach the clients, before the UDP port is released.
-const CLOSE_DURATION: Duration = Duration::from_millis(100);
-/// Bounds the delivery of encoders' last frames at a stop without a drain, which delays a restart.
-const LINGER_TIMEOUT: Duration = Duration::from_millis(250);
+/// Bounds the delivery of encoders' last frames at a stop without a drain, which delays a restart. It includes the
+/// 100 ms in which the workers close their connections.
+const LINGER_TIMEOUT: Duration = Duration::from_millis(350);
 
 /// A gateway that is listening and connected to its relay.
 pub struct Gateway {
     context: Arc<Context>,
-    endpoint: noq::Endpoint,
     tcp_listener: TcpListener,
     egress: JoinSet<Result<Infallible, trackmesh::Error>>,
     /// The tasks that run until the gateway stops.
     services: JoinSet<()>,
-    connections: JoinSet<()>,
+    workers: Vec<WorkerHandle>,
 }
 
 impl Gateway {
@@ -56,18 +49,21 @@ impl Gateway {
         config.check_addresses()?;
         let policy = watch::Sender::new(AccessPolicy::load(&config.access)?);
         let certificate = Arc::new(Certificate::load(config.certificate.clone())?);
-        let (address, tcp_listener, udp_socket) = bind_listeners(config.listen, bind_udp_socket).await?;
-        let endpoint = quic::create_endpoint(udp_socket, &certificate)
-            .map_err(|error| GatewayError::QuicListener(address, error))?;
+        let worker_count =
+            config.worker_count.min(count_max_workers(config.descriptor_limit)).clamp(1, MAX_WORKERS);
+        let (address, tcp_listener, udp_sockets) =
+            bind_listeners(config.listen, |address| bind_udp_sockets(address, worker_count)).await?;
+        let convert_error = |error| GatewayError::QuicListener(address, error);
+        let quic_config = quic::build_server_config(&certificate).map_err(convert_error)?;
 
         let token = watch::Sender::new(config.client_options.token.clone());
         let memory = MemoryBudget::new(config.cache_bytes);
         let (egress, egress_handle) =
             Egress::connect(&config, memory.viewer_pool.clone(), policy.subscribe(), token.subscribe())
                 .await?;
-        let (reloads, phase, sessions, load) = Default::default();
+        let (reloads, phase, listings) = Default::default();
         let context = Arc::new(Context {
-            descriptors: DescriptorBudget::new(config.descriptor_limit, config.relays.len()),
+            descriptors: DescriptorBudget::new(config.descriptor_limit, config.relays.len(), worker_count),
             config,
             token,
             certificate,
@@ -75,9 +71,10 @@ impl Gateway {
             reloads,
             phase,
             egress: egress_handle,
-            sessions,
-            load,
+            sessions: SessionTable::new(worker_count),
+            loads: (0..worker_count).map(|_| Default::default()).collect(),
             memory,
+            listings,
         });
         let (mut services, mut admin) = (JoinSet::new(), None);
         if let Some(address) = context.config.admin {
@@ -85,7 +82,21 @@ impl Gateway {
             services.spawn(admin::serve_api(listener, context.clone()));
             admin = Some(display(address));
         }
-        services.spawn(load::follow_load(context.clone()));
+        let web_server = Arc::new(WebServer::new(context.clone()));
+        let workers = udp_sockets.into_iter().enumerate().map(|(index, socket)| {
+            WorkerHandle::spawn_worker(
+                context.clone(),
+                index,
+                socket,
+                quic_config.clone(),
+                web_server.clone(),
+            )
+        });
+        let workers = workers.collect::<Result<Vec<_>, _>>().map_err(convert_error)?;
+        services.spawn(load::follow_load(
+            context.clone(),
+            workers.iter().map(|worker| worker.metrics.clone()).collect(),
+        ));
         services.spawn(follow_memory(context.clone()));
         services.spawn(follow_certificate(context.certificate.clone()));
         services.spawn(context.clone().monitor_renewals());
@@ -93,7 +104,7 @@ impl Gateway {
         let token_expiry = context.get_token_expiry().map(|time| time.as_secs());
         tracing::info!(%address, admin, token_expiry, "gateway is listening");
         let egress = JoinSet::from_iter([egress.serve_tracks()]);
-        Ok(Self { context, endpoint, tcp_listener, egress, services, connections: JoinSet::new() })
+        Ok(Self { context, tcp_listener, egress, services, workers })
     }
 
     /// Returns a function that replaces the gateway's own token.
@@ -117,9 +128,6 @@ impl Gateway {
         };
         context.phase.send_replace(Phase::Stopping);
         drop((self.tcp_listener, self.services));
-        sleep(CLOSE_DURATION).await;
-        self.endpoint.close(0_u32.into(), b"draining");
-        drop(self.endpoint);
         let wait_for_exit = async {
             if result == Ok(true) {
                 signals.wait_for_stop().await;
@@ -128,66 +136,38 @@ impl Gateway {
             sleep(LINGER_TIMEOUT).await;
         };
         tokio::select! {
-            _ = self.connections.join_all() => {}
+            _ = join_all(self.workers.iter_mut().map(|worker| &mut worker.completion)) => {}
             () = wait_for_exit => {}
         }
         tracing::info!("stopped");
         result.map(drop)
     }
 
+    /// Passes each TCP connection to the worker that has the fewest.
     async fn accept_connections(&mut self) -> Result<Infallible, trackmesh::Error> {
-        let web_server = Arc::new(WebServer::new(self.context.clone()));
+        let mut first_index = 0;
         loop {
-            tokio::select! {
-                Some(result) = self.egress.join_next() => return result.expect("egress does not panic"),
-                Some(_) = self.connections.join_next() => {}
-                Some(incoming) = self.endpoint.accept() => {
-                    let peer = incoming.remote_address();
-                    self.spawn_connection(peer, None, quic::accept_connection(self.context.clone(), incoming));
-                }
-                result = self.tcp_listener.accept() => match result {
-                    Ok((stream, peer)) => match self.context.descriptors.acquire_client_connection() {
-                        Ok(permit) => self.spawn_connection(peer, Some(permit), web_server.clone().accept_connection(stream)),
-                        Err(refusal) => self.context.sessions.record_refusal(&refusal),
-                    },
-                    Err(error) => {
-                        log_limited!(warn, 1, %error, "cannot accept a TCP connection");
-                        sleep(ACCEPT_RETRY_DELAY).await;
-                    }
-                },
-            }
-        }
-    }
-
-    fn spawn_connection(
-        &mut self,
-        peer: SocketAddr,
-        tcp_permit: Option<OwnedSemaphorePermit>,
-        handshake: impl Future<Output = Result<Option<ClientSession>, HandshakeError>> + Send + 'static,
-    ) {
-        let span = tracing::warn_span!("client", %peer, token_id = Empty, subject = Empty);
-        let max_sessions = self.context.config.max_sessions;
-        if self.connections.len() >= max_sessions.saturating_add(MAX_PENDING_CONNECTIONS) {
-            return span.in_scope(|| {
-                self.context.sessions.record_refusal(&Refusal::TooManySessions { max_sessions })
-            });
-        }
-        // The box frees the handshake's state when it ends.
-        let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake));
-        let mut phase = self.context.phase.subscribe();
-        let task = async move {
-            let _tcp_permit = tcp_permit;
             let result = tokio::select! {
-                result = handshake => result,
-                _ = phase.wait_for(Phase::has_stopped) => return,
+                Some(result) = self.egress.join_next() => return result.expect("egress does not panic"),
+                result = self.tcp_listener.accept() => result,
             };
-            match result.unwrap_or_else(|error| Err(error.into())) {
-                Ok(Some(session)) => session.run_session().await,
-                Ok(None) => {}
-                Err(error) => log_limited!(debug, 100, error = error.to_string(), "handshake failed"),
+            match result.and_then(|(stream, peer)| Ok((stream.into_std()?, peer))) {
+                Ok((stream, peer)) => match self.context.descriptors.acquire_client_connection() {
+                    Ok(permit) => {
+                        // A worker counts a connection only once it has run, so equal ones take turns.
+                        first_index = (first_index + 1) % self.workers.len();
+                        let workers = self.workers.iter().cycle().skip(first_index).take(self.workers.len());
+                        let worker = workers.min_by_key(|worker| worker.count_connections());
+                        worker.expect("there is a worker").pass_connection((stream, peer, permit));
+                    }
+                    Err(refusal) => self.context.sessions.record_refusal(&refusal),
+                },
+                Err(error) => {
+                    log_limited!(warn, 1, %error, "cannot accept a TCP connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
             }
-        };
-        self.connections.spawn(task.instrument(span));
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use moq_net::goaway::Goaway;
+use moq_net::web_transport_trait::Stats;
 use moq_net::{Role, SessionError, web_transport_trait};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout, timeout_at};
@@ -18,11 +19,11 @@ use web_transport_moq::noq;
 use crate::access::Access;
 use crate::context::{Context, Phase};
 use crate::ingest::Ingest;
-use crate::lite::{FilteredTransport, filter_requests};
+use crate::lite::{Draft, FilteredTransport, LibrarySession, filter_requests};
 use crate::names::get_broadcast_name;
 use crate::quic::resize_windows;
 use crate::refusal::Refusal;
-use crate::session_table::{Activity, SessionKind, SessionStatus};
+use crate::session_table::{Activity, LinkStats, SessionKind, SessionStatus};
 
 /// The time between two updates of a session's counters and buffer sizes.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +31,9 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// A WebTransport session is not closed before this age. Chromium's renderer crashes if the close arrives while the
 /// page is finishing its first stream (`journal/gateway-refusals.md`).
 const MIN_WEBTRANSPORT_LIFETIME: Duration = Duration::from_millis(500);
+
+/// How long a refused client has to follow `--overflow-url`, before it is closed.
+const REDIRECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The failure of one client's handshake.
 pub(crate) type HandshakeError = Box<dyn std::error::Error + Send + Sync>;
@@ -46,6 +50,7 @@ pub(crate) enum Transport {
 /// What the transport knows of a client.
 pub(crate) struct Link {
     pub address: SocketAddr,
+    pub worker_index: usize,
     pub transport: Transport,
     /// The path and query of its URL. Raw QUIC has them in `SETUP` instead.
     pub target: String,
@@ -75,6 +80,8 @@ struct Client {
     id: u64,
     session: moq_net::Session,
     link: Link,
+    /// Unlike those of `session`, these do not wake its driver.
+    read_stats: Box<dyn Fn() -> LinkStats + Send + Sync>,
     access: Access,
 }
 
@@ -87,21 +94,41 @@ pub(crate) async fn accept_session<S>(
 where
     S: web_transport_trait::Session<SendStream: 'static, RecvStream: 'static>,
 {
+    let measured_transport = transport.clone();
+    let read_stats = Box::new(move || {
+        let stats = measured_transport.stats();
+        LinkStats { rtt: stats.rtt(), bytes_sent: stats.bytes_sent(), bytes_received: stats.bytes_received() }
+    });
     let transport = FilteredTransport::new(transport);
-    let adapter = moq_tokio::transport::Session::new(transport.clone());
+    let adapter = LibrarySession::new(transport.clone());
     let mut handshake = moq_net::Server::new().accept_request(Instant::now(), adapter).await?;
     let target = if handshake.path().is_empty() { &link.target } else { handshake.path() };
+    let overflow_url = context
+        .config
+        .overflow_url
+        .as_ref()
+        .map(|url| format!("{}/{}", url.trim_end_matches('/'), target.trim_start_matches('/')));
     let (access, role) = (context.authorize_client(target, handshake.token()), handshake.role());
     let refuse_client = |refusal: Refusal| {
         context.sessions.record_refusal(&refusal);
         refusal.to_wire_error()
     };
-    let (access, kind) = match async { admit_client(&context, access?, role).await }.await {
+    let (access, kind) = match async { admit_client(&context, link.worker_index, access?, role).await }.await
+    {
         Ok(admission) => admission,
         Err(refusal) => {
+            let overflow_url = overflow_url
+                .filter(|_| matches!(refusal, Refusal::Overloaded | Refusal::TooManySessions { .. }));
             let error = refuse_client(refusal);
-            link.wait_until_closable().await;
-            handshake.close(error);
+            if let Some(url) = overflow_url {
+                let (session, driver) = handshake.ok().await?;
+                tokio::spawn(moq_net::time::run(driver).in_current_span());
+                redirect_client(&session, url).await;
+                session.abort(error);
+            } else {
+                link.wait_until_closable().await;
+                handshake.close(error);
+            }
             return Ok(None);
         }
     };
@@ -121,12 +148,13 @@ where
     }
     let (session, driver) = handshake.ok().await?;
     if let Some(origin) = viewed_origin {
-        filter_requests(transport, session.version(), origin, context.egress.start_sender.clone());
+        filter_requests(transport, session.version(), origin, &context, &link);
     }
     tokio::spawn(moq_net::time::run(driver).in_current_span());
     let status = SessionStatus {
         id: 0,
         address: link.address,
+        worker_index: link.worker_index,
         kind,
         transport: link.transport,
         version: session.version().to_string(),
@@ -139,7 +167,7 @@ where
     let entry = context.sessions.insert_session(status, context.config.max_sessions);
     match entry {
         Ok((id, overload_signal)) => {
-            let client = Client { context, id, session, link, access };
+            let client = Client { context, id, session, link, read_stats, access };
             Ok(Some(ClientSession { client, ingest, overload_signal }))
         }
         Err(refusal) => {
@@ -151,9 +179,17 @@ where
     }
 }
 
+/// Returns once the client has left for `url`, or has had the time to.
+async fn redirect_client(session: &moq_net::Session, url: String) {
+    // Sending fails only on a version without `GOAWAY`, or for a URL that is too long.
+    let _ = session.drain().send(Goaway::redirect(url));
+    drop(timeout(REDIRECT_TIMEOUT, session.closed()).await);
+}
+
 /// An encoder is admitted at any load, because all of its viewers depend on it.
 async fn admit_client(
     context: &Context,
+    worker_index: usize,
     access: Access,
     role: Option<Role>,
 ) -> Result<(Access, SessionKind), Refusal> {
@@ -166,7 +202,7 @@ async fn admit_client(
     {
         return Ok((access, SessionKind::Publisher));
     }
-    context.load.admit_viewer(context.sessions.count_viewers()).await?;
+    context.loads[worker_index].admit_viewer(context.sessions.count_worker_viewers(worker_index)).await?;
     Ok((access, SessionKind::Subscriber))
 }
 
@@ -203,7 +239,7 @@ impl ClientSession {
                 session.abort(refusal.to_wire_error());
             }
         }
-        context.sessions.update_session(client.id, session, Vec::new());
+        context.sessions.update_session(client.id, (client.read_stats)(), Vec::new());
         context.sessions.remove_session(client.id);
         // The connection would keep the UDP port bound.
         drop(client);
@@ -245,17 +281,23 @@ impl Client {
     }
 
     async fn follow_activity(&self, mut broadcasts: watch::Receiver<Vec<String>>) -> Infallible {
-        let Context { sessions, config, .. } = &*self.context;
+        let Context { sessions, loads, .. } = &*self.context;
+        let shares_payloads = Draft::from_version(self.session.version()).is_some();
         loop {
             let names = broadcasts.borrow_and_update().clone();
+            let is_encoder = !names.is_empty();
+            let sent_byte_count = sessions.update_session(self.id, (self.read_stats)(), names);
             if let Some(connection) = &self.link.connection {
+                // The MoQ library copies what it sends, so its window is one second of what the link has carried.
                 resize_windows(
                     connection,
-                    !names.is_empty(),
-                    config.cache_bytes / 2 / sessions.count_sessions() as u64,
+                    is_encoder,
+                    if shares_payloads { u64::MAX } else { sent_byte_count },
                 );
+                if shares_payloads && !is_encoder {
+                    loads[self.link.worker_index].traffic.record_delivery(sent_byte_count);
+                }
             }
-            sessions.update_session(self.id, &self.session, names);
             let _ = timeout(UPDATE_INTERVAL, broadcasts.changed()).await;
         }
     }

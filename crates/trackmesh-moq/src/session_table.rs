@@ -1,8 +1,8 @@
 //! The established sessions, and the totals of those that have ended.
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
-use std::time::Instant;
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -12,11 +12,18 @@ use trackmesh_service::log_limited;
 use crate::refusal::Refusal;
 use crate::session::Transport;
 
+/// The addresses of encoders that are remembered.
+const MAX_ENCODER_ADDRESSES: usize = 4096;
+/// The connections from an encoder's address that pass the queue for handshakes, for each of its sessions.
+const ENCODER_PASS_COUNT: u32 = 8;
+
 /// One element of `GET /v1/sessions`. The counters are up to 1 s old.
 #[derive(Clone, Serialize)]
 pub(crate) struct SessionStatus {
     pub id: u64,
     pub address: SocketAddr,
+    #[serde(skip)]
+    pub worker_index: usize,
     pub kind: SessionKind,
     pub transport: Transport,
     pub version: String,
@@ -37,6 +44,13 @@ pub(crate) struct Activity {
     pub bytes_received: Option<u64>,
 }
 
+/// What a session's transport has measured.
+pub(crate) struct LinkStats {
+    pub rtt: Option<Duration>,
+    pub bytes_sent: Option<u64>,
+    pub bytes_received: Option<u64>,
+}
+
 #[derive(Clone, Copy, Eq, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum SessionKind {
@@ -52,18 +66,23 @@ pub(crate) struct Totals {
     pub refusal_counts: BTreeMap<&'static str, u64>,
 }
 
-#[derive(Default)]
 pub(crate) struct SessionTable(Mutex<State>);
 
 #[derive(Default)]
 struct State {
     sessions: BTreeMap<u64, (SessionStatus, Instant)>,
-    /// For each subscriber, the signal that closes it in an overload.
-    viewers: BTreeMap<u64, oneshot::Sender<()>>,
+    /// For each subscriber of each worker, the signal that closes it in an overload.
+    viewers: Vec<BTreeMap<u64, oneshot::Sender<()>>>,
+    encoder_passes: HashMap<IpAddr, u32>,
     totals: Totals,
 }
 
 impl SessionTable {
+    pub(crate) fn new(worker_count: usize) -> Self {
+        let viewers = (0..worker_count).map(|_| BTreeMap::new()).collect();
+        Self(Mutex::new(State { viewers, ..State::default() }))
+    }
+
     /// Assigns `status.id`. Returns it, and the signal that closes the session in an overload.
     pub(crate) fn insert_session(
         &self,
@@ -77,25 +96,32 @@ impl SessionTable {
         state.totals.accepted_count += 1;
         let (id, (sender, receiver)) = (state.totals.accepted_count, oneshot::channel());
         if status.kind == SessionKind::Subscriber {
-            state.viewers.insert(id, sender);
+            state.viewers[status.worker_index].insert(id, sender);
         }
         status.id = id;
         state.sessions.insert(id, (status, Instant::now()));
         Ok((id, receiver))
     }
 
-    /// A session that has had `broadcasts` is a publisher from then on.
-    pub(crate) fn update_session(&self, id: u64, session: &moq_net::Session, broadcasts: Vec<String>) {
-        let stats = session.stats();
-        let State { sessions, viewers, totals } = &mut *self.0.lock();
-        let Some((status, start_time)) = sessions.get_mut(&id) else { return };
+    /// Returns the bytes sent since the last call. A session that has had `broadcasts` is a publisher from then on.
+    pub(crate) fn update_session(&self, id: u64, stats: LinkStats, broadcasts: Vec<String>) -> u64 {
+        let State { sessions, viewers, encoder_passes, totals } = &mut *self.0.lock();
+        let Some((status, start_time)) = sessions.get_mut(&id) else { return 0 };
         if !broadcasts.is_empty() {
             status.kind = SessionKind::Publisher;
-            viewers.remove(&id);
+            viewers[status.worker_index].remove(&id);
+            if status.activity.broadcasts.is_empty() {
+                if encoder_passes.len() >= MAX_ENCODER_ADDRESSES {
+                    encoder_passes.extract_if(|_, _| true).next();
+                }
+                let pass_count = encoder_passes.entry(status.address.ip()).or_default();
+                *pass_count = pass_count.saturating_add(ENCODER_PASS_COUNT);
+            }
         }
         let count_new_bytes =
             |new: Option<u64>, old: Option<u64>| new.unwrap_or(0).saturating_sub(old.unwrap_or(0));
-        totals.bytes_sent += count_new_bytes(stats.bytes_sent, status.activity.bytes_sent);
+        let sent_byte_count = count_new_bytes(stats.bytes_sent, status.activity.bytes_sent);
+        totals.bytes_sent += sent_byte_count;
         totals.bytes_received += count_new_bytes(stats.bytes_received, status.activity.bytes_received);
         status.activity = Activity {
             broadcasts,
@@ -104,18 +130,28 @@ impl SessionTable {
             bytes_sent: stats.bytes_sent,
             bytes_received: stats.bytes_received,
         };
+        sent_byte_count
+    }
+
+    /// Returns whether a connection from `address` may be that of a returning encoder.
+    pub(crate) fn take_encoder_pass(&self, address: IpAddr) -> bool {
+        let passes = &mut self.0.lock().encoder_passes;
+        let Some(count) = passes.remove(&address) else { return false };
+        passes.extend((count > 1).then_some((address, count - 1)));
+        true
     }
 
     pub(crate) fn remove_session(&self, id: u64) {
         let mut state = self.0.lock();
-        state.sessions.remove(&id);
-        state.viewers.remove(&id);
+        if let Some((status, _)) = state.sessions.remove(&id) {
+            state.viewers[status.worker_index].remove(&id);
+        }
     }
 
-    pub(crate) fn close_newest_viewers(&self, count: usize) {
+    pub(crate) fn close_newest_viewers(&self, worker_index: usize, count: usize) {
         let mut state = self.0.lock();
         // Sending fails only if the session has just closed.
-        std::iter::from_fn(|| state.viewers.pop_last())
+        std::iter::from_fn(|| state.viewers[worker_index].pop_last())
             .take(count)
             .for_each(|(_, sender)| _ = sender.send(()));
     }
@@ -133,7 +169,11 @@ impl SessionTable {
     }
 
     pub(crate) fn count_viewers(&self) -> usize {
-        self.0.lock().viewers.len()
+        self.0.lock().viewers.iter().map(BTreeMap::len).sum()
+    }
+
+    pub(crate) fn count_worker_viewers(&self, worker_index: usize) -> usize {
+        self.0.lock().viewers[worker_index].len()
     }
 
     pub(crate) fn list_sessions(&self) -> Vec<SessionStatus> {

@@ -56,6 +56,7 @@ impl WebServer {
     /// Returns `None` if the client is refused, or requests no session.
     pub(crate) async fn accept_connection(
         self: Arc<Self>,
+        worker_index: usize,
         stream: TcpStream,
     ) -> Result<Option<ClientSession>, HandshakeError> {
         trackmesh_transport::configure_socket(&stream)?;
@@ -74,6 +75,7 @@ impl WebServer {
             .accept();
         let link = Link {
             address,
+            worker_index,
             transport: Transport::WebSocket,
             target,
             connection: None,

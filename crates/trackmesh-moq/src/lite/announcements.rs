@@ -1,15 +1,16 @@
 //! Serves one announcement stream. A viewer gets a broadcast's next announcement only once it has the retraction.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use moq_net::web_transport_trait::{RecvStream, SendStream, Session};
-use moq_net::{Hop, PathOwned, Pattern, announce, origin};
+use moq_net::{PathOwned, Pattern};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::shared_listing::{Change, Entry, Snapshot};
 use super::{CONTROL_PRIORITY, Viewer};
 
 /// No client has a broadcast below it, so the answer is short.
@@ -19,92 +20,89 @@ const ROUND_TRIP_TIMEOUT: Duration = Duration::from_secs(60);
 /// Streams are independent, so the retraction and the requests that cross it may be this much slower than the round trip.
 const REORDER_MARGIN: Duration = Duration::from_millis(100);
 
-/// Its keys are the suffixes of broadcast names, after `prefix`.
 pub(super) struct AnnouncementStream<S: Session> {
     viewer: Arc<Viewer<S>>,
     prefix: PathOwned,
-    /// The announcements that the client has, each with its number on this stream.
-    ids: HashMap<PathOwned, u64>,
+    /// The serials of the stream's first announcements, whose numbers on this stream are their indexes.
+    initial_serials: Arc<[u64]>,
+    /// The number on this stream of each later announcement that the client has, by serial.
+    later_ids: HashMap<u64, u64>,
     next_id: u64,
-    /// The retractions that the client has yet to confirm, each with the route that is to follow it.
-    deferred_routes: HashMap<PathOwned, Option<origin::Route>>,
-    /// Each task returns a key of `deferred_routes`.
+    /// The retractions that the client has yet to confirm, each with the announcement that is to follow it. The keys are
+    /// the suffixes of broadcast names, after `prefix`.
+    deferred_entries: HashMap<PathOwned, Option<Entry>>,
+    /// Each task returns a key of `deferred_entries`.
     confirmations: JoinSet<PathOwned>,
 }
 
 impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S> {
     pub(super) fn new(viewer: Arc<Viewer<S>>, prefix: PathOwned) -> Self {
-        let (ids, next_id, deferred_routes, confirmations) = Default::default();
-        Self { viewer, prefix, ids, next_id, deferred_routes, confirmations }
+        let (initial_serials, later_ids, next_id, deferred_entries, confirmations) = Default::default();
+        Self { viewer, prefix, initial_serials, later_ids, next_id, deferred_entries, confirmations }
     }
 
-    /// Runs until the stream fails.
-    pub(super) async fn write_announcements(
-        mut self,
-        writer: &mut S::SendStream,
-    ) -> Result<Infallible, <S::SendStream as SendStream>::Error> {
+    /// Runs until the stream fails, or the client is too far behind.
+    pub(super) async fn write_announcements(mut self, writer: &mut S::SendStream) -> Option<Infallible> {
+        let (draft, origin) = (self.viewer.draft, &self.viewer.origin);
         // A prefix outside the grant has no broadcasts. A closed stream would be fatal to the client.
-        let origin = self.viewer.origin.scope(&self.prefix, &Pattern::all().into());
-        let mut updates = origin.ok().map(|origin| origin.announced());
-        let mut message = self.encode_current_broadcasts(updates.as_mut());
+        let Ok(origin) = origin.scope(&self.prefix, &Pattern::all().into()) else {
+            writer.write_all(&draft.encode_header(origin.hop(), std::iter::empty())).await.ok()?;
+            return std::future::pending().await;
+        };
+        let listing = self.viewer.listings.open_listing(&origin);
+        let mut changes = listing.watch_changes();
+        let Snapshot { messages, serials, mut change_index } = listing.get_snapshot(draft);
+        (self.next_id, self.initial_serials) = (serials.len() as u64, serials);
+        if !messages.is_empty() {
+            writer.write_chunk(messages).await.ok()?;
+        }
         loop {
-            writer.write_all(&std::mem::take(&mut message)).await?;
-            message = tokio::select! {
-                Some(update) = async { updates.as_mut()?.next().await } => match update.kind.is_active() {
-                    true => self.announce_route(update.prefix, update.route),
-                    false => self.retract_route(update.prefix),
+            let change = listing.get_change(change_index).ok()?;
+            change_index += u64::from(change.is_some());
+            let message = match change {
+                Some(Change::Announcement(entry)) => self.announce_entry(entry),
+                Some(Change::Retraction(entry)) => self.retract_entry(entry),
+                None => tokio::select! {
+                    Ok(()) = changes.changed() => continue,
+                    Some(Ok(suffix)) = self.confirmations.join_next() => match self.deferred_entries.remove(&suffix) {
+                        Some(Some(entry)) => self.announce_entry(entry),
+                        _ => continue,
+                    },
                 },
-                Some(Ok(suffix)) = self.confirmations.join_next() => match self.deferred_routes.remove(&suffix) {
-                    Some(Some(route)) => self.announce_route(suffix, route),
-                    _ => continue,
-                },
-                else => std::future::pending().await,
             };
+            writer.write_all(&message).await.ok()?;
         }
     }
 
-    fn encode_current_broadcasts(&mut self, mut updates: Option<&mut announce::Consumer>) -> Vec<u8> {
-        let mut routes = BTreeMap::new();
-        while let Some(update) = updates.as_mut().and_then(|updates| updates.try_next()) {
-            match update.kind.is_active() {
-                true => routes.insert(update.prefix, update.route),
-                false => routes.remove(&update.prefix),
-            };
-        }
-        let draft = self.viewer.draft;
-        let mut messages = draft.encode_header(self.viewer.origin.hop(), routes.keys());
-        for (suffix, route) in routes {
-            let message = self.announce_route(suffix, route);
-            messages.extend(message.into_iter().filter(|_| !draft.has_initial_list()));
-        }
-        messages
+    /// Returns the number on this stream of announcement `serial`, if the client has had it.
+    fn find_id(&self, serial: u64) -> Option<u64> {
+        let initial_id = self.initial_serials.binary_search(&serial).ok().map(|index| index as u64);
+        initial_id.or_else(|| self.later_ids.get(&serial).copied())
     }
 
     /// Returns the message to send, which may be empty.
-    fn announce_route(&mut self, suffix: PathOwned, route: origin::Route) -> Vec<u8> {
-        if let Some(deferred_route) = self.deferred_routes.get_mut(&suffix) {
-            *deferred_route = Some(route);
+    fn announce_entry(&mut self, entry: Entry) -> Vec<u8> {
+        if let Some(deferred_entry) = self.deferred_entries.get_mut(&entry.suffix) {
+            *deferred_entry = Some(entry);
             return Vec::new();
         }
-        let Viewer { draft, origin, .. } = &*self.viewer;
-        let previous_id = self.ids.get(&suffix).copied();
-        // All gateways share the last hop. An earlier one only tells this announcement from the last, as the deferral does.
-        let first_hop = route.hops.as_slice().last().copied().unwrap_or(Hop::UNKNOWN);
-        let message = draft.encode_announcement(&suffix, previous_id, route.cost, [first_hop, origin.hop()]);
+        let previous_id = self.find_id(entry.serial);
         if previous_id.is_none() {
-            self.ids.insert(suffix, self.next_id);
+            self.later_ids.insert(entry.serial, self.next_id);
             self.next_id += 1;
         }
-        message
+        let Viewer { draft, origin, .. } = &*self.viewer;
+        draft.encode_announcement(&entry.suffix, previous_id, entry.cost, [entry.first_hop, origin.hop()])
     }
 
     /// Returns the message to send, which may be empty.
-    fn retract_route(&mut self, suffix: PathOwned) -> Vec<u8> {
-        self.deferred_routes.get_mut(&suffix).map(Option::take);
-        let Some(id) = self.ids.remove(&suffix) else { return Vec::new() };
+    fn retract_entry(&mut self, Entry { serial, suffix, .. }: Entry) -> Vec<u8> {
+        self.deferred_entries.get_mut(&suffix).map(Option::take);
+        let Some(id) = self.find_id(serial) else { return Vec::new() };
+        self.later_ids.remove(&serial);
         let message = self.viewer.draft.encode_retraction(&suffix, id);
         if let Some(retraction) = self.viewer.retractions.record_retraction(&self.prefix.join(&suffix)) {
-            self.deferred_routes.insert(suffix.clone(), None);
+            self.deferred_entries.insert(suffix.clone(), None);
             let viewer = self.viewer.clone();
             self.confirmations.spawn(async move {
                 let _ = timeout(ROUND_TRIP_TIMEOUT, wait_for_round_trip(&viewer)).await;

@@ -2,9 +2,14 @@
 //!
 //! The gateway reads the first message of each request. It serves announcements itself, refuses a request that may have
 //! crossed a retraction, and passes the others to the library. A subscription first waits for the groups that it names.
+//! The library selects a subscription's groups, and `group_stream` sends them.
 
 mod announcements;
+mod group_stream;
+mod library_session;
 mod retractions;
+mod shared_listing;
+mod subscription;
 mod transport;
 mod wire;
 
@@ -15,28 +20,38 @@ use moq_net::web_transport_trait::{RecvStream, SendStream, Session};
 use moq_net::{Path, PathOwned, StreamError, Version, origin};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tracing::Instrument;
 
 use self::announcements::AnnouncementStream;
+pub(crate) use self::library_session::LibrarySession;
 use self::retractions::Retractions;
+pub(crate) use self::shared_listing::SharedListings;
+use self::subscription::{Subscription, Subscriptions};
 pub(crate) use self::transport::FilteredTransport;
 use self::transport::{ReplayedStream, RequestStream};
 pub(crate) use self::wire::Draft;
-use self::wire::Request;
+use self::wire::{Preferences, Request};
+use crate::context::Context;
 use crate::egress::{NEWEST_GROUP, StartRequest};
 use crate::names::{build_track_path, parse_broadcast_prefix};
+use crate::session::Link;
 
 /// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// That of the MoQ library's control streams, which precede all groups.
 const CONTROL_PRIORITY: u8 = u8::MAX;
+/// Bounds the search for a subscription's broadcast. After that the MoQ library sends its groups itself.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Viewer<S: Session> {
     transport: S,
     draft: Draft,
     /// Has the broadcasts that the viewer may get.
     origin: origin::Consumer,
+    listings: SharedListings,
     retractions: Retractions,
+    subscriptions: Arc<Subscriptions>,
     start_sender: mpsc::UnboundedSender<StartRequest>,
     library_sender: mpsc::UnboundedSender<RequestStream<S>>,
 }
@@ -46,18 +61,24 @@ pub(crate) fn filter_requests<S>(
     transport: FilteredTransport<S>,
     version: Version,
     origin: origin::Consumer,
-    start_sender: mpsc::UnboundedSender<StartRequest>,
+    context: &Context,
+    link: &Link,
 ) where
     S: Session<SendStream: 'static, RecvStream: 'static>,
 {
     let Some(draft) = Draft::from_version(version) else { return };
-    let (library_sender, retractions) = (transport.divert_requests(), Retractions::default());
+    let traffic = context.loads[link.worker_index].traffic.clone();
+    let subscriptions = Arc::new(Subscriptions::new(draft, link.connection.is_none(), traffic));
+    let (library_sender, retractions) =
+        (transport.divert_requests(subscriptions.clone()), Retractions::default());
     let viewer = Arc::new(Viewer {
         transport: transport.inner,
         draft,
         origin,
         retractions,
-        start_sender,
+        subscriptions,
+        listings: context.listings.clone(),
+        start_sender: context.egress.start_sender.clone(),
         library_sender,
     });
     tokio::spawn(viewer.accept_requests().in_current_span());
@@ -80,18 +101,25 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
         let mut head = Vec::new();
         let error = match self.read_request(&mut reader, &mut head).await {
             None => StreamError::Cancel,
-            Some(Request::Announcements { prefix }) => {
+            Some((Request::Announcements { prefix }, _)) => {
                 self.serve_announcements(prefix, &mut writer, &mut reader).await;
                 StreamError::Cancel
             }
-            Some(Request::Track { broadcast, name, start })
+            Some((Request::Track { broadcast, name, start, .. }, _))
                 if !self.admit_request(&broadcast, &name, start).await =>
             {
                 StreamError::Unroutable
             }
             // Sending fails only if the session has closed.
-            Some(_) => {
-                let reader = ReplayedStream { head: head.into(), inner: reader };
+            Some((request, length)) => {
+                let subscription = match request {
+                    Request::Track { broadcast, name, subscription: Some((id, preferences)), .. } => {
+                        self.register_subscription(&broadcast, &name, id, preferences).await
+                    }
+                    _ => None,
+                };
+                subscription.iter().for_each(|subscription| subscription.observe_updates(&head[length..]));
+                let reader = ReplayedStream { head: head.into(), inner: reader, subscription };
                 return drop(self.library_sender.send((writer, reader)));
             }
         };
@@ -99,15 +127,29 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
         reader.stop(error.to_code());
     }
 
-    /// Appends to `head` until that has a request. Returns `None` if the stream ends first.
-    async fn read_request(&self, reader: &mut S::RecvStream, head: &mut Vec<u8>) -> Option<Request> {
+    /// Appends to `head` until that has a request, and returns it with its length. Returns `None` if the stream ends first.
+    async fn read_request(&self, reader: &mut S::RecvStream, head: &mut Vec<u8>) -> Option<(Request, usize)> {
         while head.len() < MAX_REQUEST_BYTES {
             head.extend_from_slice(&reader.read_chunk(MAX_REQUEST_BYTES).await.ok()??);
-            if let Some(request) = self.draft.decode_request(head) {
-                return Some(request);
+            let mut unread = &head[..];
+            if let Some(request) = self.draft.decode_request(&mut unread) {
+                return Some((request, head.len() - unread.len()));
             }
         }
-        Some(Request::Other)
+        Some((Request::Other, head.len()))
+    }
+
+    /// It precedes the library's own search, so it cannot find a later encoder's track than the library does.
+    async fn register_subscription(
+        &self,
+        broadcast: &Path<'_>,
+        name: &str,
+        id: u64,
+        preferences: Preferences,
+    ) -> Option<Arc<Subscription>> {
+        let request = self.origin.request_broadcast(broadcast.as_str());
+        let track = timeout(RESOLUTION_TIMEOUT, request).await.ok()?.ok()?.track(name).ok()?;
+        Some(self.subscriptions.insert_subscription(id, track, preferences))
     }
 
     /// Returns whether the library may serve a request for the track `name`, once that has the groups from `start`.

@@ -6,37 +6,54 @@ use bytes::Bytes;
 use moq_net::web_transport_trait::{RecvStream, Session, Stats};
 use tokio::sync::{Mutex, mpsc};
 
+use super::subscription::{Subscription, Subscriptions};
+
 pub(super) type RequestStream<S> = (<S as Session>::SendStream, ReplayedStream<<S as Session>::RecvStream>);
 
 #[derive(Clone)]
 pub(crate) struct FilteredTransport<S: Session> {
     pub(super) inner: S,
-    /// Once set, the source of the bidirectional streams that the MoQ library accepts.
-    requests: Arc<OnceLock<Mutex<mpsc::UnboundedReceiver<RequestStream<S>>>>>,
+    filter: Arc<OnceLock<Filter<S>>>,
+}
+
+struct Filter<S: Session> {
+    /// The source of the bidirectional streams that the MoQ library accepts.
+    requests: Mutex<mpsc::UnboundedReceiver<RequestStream<S>>>,
+    subscriptions: Arc<Subscriptions>,
 }
 
 /// A stream of which `head` has been read already.
 pub(crate) struct ReplayedStream<R> {
     pub(super) head: Bytes,
     pub(super) inner: R,
+    /// It sees all that follows `head`.
+    pub(super) subscription: Option<Arc<Subscription>>,
 }
 
 impl<R> From<R> for ReplayedStream<R> {
     fn from(inner: R) -> Self {
-        Self { head: Bytes::new(), inner }
+        Self { head: Bytes::new(), inner, subscription: None }
     }
 }
 
 impl<S: Session> FilteredTransport<S> {
     pub(crate) fn new(inner: S) -> Self {
-        Self { inner, requests: Arc::default() }
+        Self { inner, filter: Arc::default() }
     }
 
     /// Makes the MoQ library accept only the bidirectional streams that are sent to the result.
-    pub(super) fn divert_requests(&self) -> mpsc::UnboundedSender<RequestStream<S>> {
+    pub(super) fn divert_requests(
+        &self,
+        subscriptions: Arc<Subscriptions>,
+    ) -> mpsc::UnboundedSender<RequestStream<S>> {
         let (sender, receiver) = mpsc::unbounded_channel();
-        self.requests.get_or_init(|| receiver.into());
+        self.filter.get_or_init(|| Filter { requests: receiver.into(), subscriptions });
         sender
+    }
+
+    /// Returns `None` unless the client is a moq-lite viewer.
+    pub(super) fn get_subscriptions(&self) -> Option<&Arc<Subscriptions>> {
+        self.filter.get().map(|filter| &filter.subscriptions)
     }
 }
 
@@ -46,7 +63,7 @@ impl<S: Session> Session for FilteredTransport<S> {
     type Error = S::Error;
 
     async fn accept_bi(&self) -> Result<RequestStream<S>, S::Error> {
-        if let Some(requests) = self.requests.get()
+        if let Some(Filter { requests, .. }) = self.filter.get()
             && let Some(stream) = requests.lock().await.recv().await
         {
             return Ok(stream);
@@ -105,10 +122,14 @@ impl<R: RecvStream> RecvStream for ReplayedStream<R> {
     }
 
     async fn read_chunk(&mut self, max_length: usize) -> Result<Option<Bytes>, R::Error> {
-        match self.head.len() {
-            0 => self.inner.read_chunk(max_length).await,
-            length => Ok(Some(self.head.split_to(length.min(max_length)))),
+        if !self.head.is_empty() {
+            return Ok(Some(self.head.split_to(self.head.len().min(max_length))));
         }
+        let chunk = self.inner.read_chunk(max_length).await?;
+        if let (Some(subscription), Some(chunk)) = (&self.subscription, &chunk) {
+            subscription.observe_updates(chunk);
+        }
+        Ok(chunk)
     }
 
     fn stop(&mut self, code: u32) {

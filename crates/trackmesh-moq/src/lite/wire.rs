@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use moq_net::{Hop, Path, PathOwned, VarInt, Version, origin};
+use moq_net::{Hop, Path, PathOwned, StreamError, VarInt, Version, origin};
 
 use crate::egress::NEWEST_GROUP;
 
+const GROUP_STREAM: u64 = 0;
 const ANNOUNCE_STREAM: u64 = 1;
 const SUBSCRIBE_STREAM: u64 = 2;
 const FETCH_STREAM: u64 = 3;
 const TRACK_STREAM: u64 = 6;
 
 /// The number of a moq-lite draft.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
 pub(crate) struct Draft(u64);
 
 /// The first message of a stream that a client has opened.
@@ -28,9 +29,19 @@ pub(super) enum Request {
         broadcast: PathOwned,
         name: String,
         start: Option<(u64, Duration)>,
+        /// The id of a subscription, with what it asks for.
+        subscription: Option<(u64, Preferences)>,
     },
     /// Of another type, or malformed.
     Other,
+}
+
+/// The fields of a subscription, or of its update, that decide how a group is sent.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Preferences {
+    pub max_age: Duration,
+    /// Whether it names a last group, of which it may want only a part.
+    pub has_end: bool,
 }
 
 fn read_integer(input: &mut &[u8]) -> Option<u64> {
@@ -84,34 +95,82 @@ impl Draft {
         self.0 >= 5
     }
 
-    /// Decodes the start of a stream. Returns `None` if `input` is too short.
-    pub(super) fn decode_request(self, mut input: &[u8]) -> Option<Request> {
-        let stream_type = read_integer(&mut input)?;
+    /// Decodes the start of a stream, and advances `input` past it. Returns `None` if `input` is too short.
+    pub(super) fn decode_request(self, input: &mut &[u8]) -> Option<Request> {
+        let stream_type = read_integer(input)?;
         if !matches!(stream_type, ANNOUNCE_STREAM | SUBSCRIBE_STREAM | FETCH_STREAM | TRACK_STREAM) {
             return Some(Request::Other);
         }
-        Some(self.decode_body(stream_type, read_bytes(&mut input)?).unwrap_or(Request::Other))
+        Some(self.decode_body(stream_type, read_bytes(input)?).unwrap_or(Request::Other))
     }
 
     fn decode_body(self, stream_type: u64, mut body: &[u8]) -> Option<Request> {
-        if stream_type == SUBSCRIBE_STREAM {
-            let _subscription_id = read_integer(&mut body)?;
-        }
+        let id = if stream_type == SUBSCRIBE_STREAM { Some(read_integer(&mut body)?) } else { None };
         let path = Path::new(read_string(&mut body)?).into_owned();
         if stream_type == ANNOUNCE_STREAM {
             return Some(Request::Announcements { prefix: path });
         }
         let (name, mut start) = (read_string(&mut body)?.into(), None);
-        if stream_type == SUBSCRIBE_STREAM && self.0 >= 3 {
-            let _priority = body.try_get_u8().ok()?;
-            let _is_ordered = self.0 <= 5 && body.try_get_u8().ok()? != 0;
-            let max_age = Duration::from_millis(read_integer(&mut body)?);
-            // Zero names no group, and the drafts before 06 add 1 to the others.
-            let group = Some(read_integer(&mut body)?).filter(|group| *group > 0);
-            let group = group.map(|group| group - u64::from(self.0 <= 5));
+        let mut preferences = Preferences { max_age: Duration::MAX, has_end: false };
+        if id.is_some() && self.0 >= 3 {
+            let group;
+            (preferences, group) = self.decode_preferences(body)?;
+            let max_age = preferences.max_age;
             start = group.or(max_age.is_zero().then_some(NEWEST_GROUP)).map(|group| (group, max_age));
         }
-        Some(Request::Track { broadcast: path, name, start })
+        Some(Request::Track { broadcast: path, name, start, subscription: id.map(|id| (id, preferences)) })
+    }
+
+    /// Also returns the first group that `body` names.
+    fn decode_preferences(self, mut body: &[u8]) -> Option<(Preferences, Option<u64>)> {
+        let _priority = body.try_get_u8().ok()?;
+        let _is_ordered = self.0 <= 5 && body.try_get_u8().ok()? != 0;
+        let max_age = Duration::from_millis(read_integer(&mut body)?);
+        // Zero names no group, and the drafts before 06 add 1 to the others.
+        let group = Some(read_integer(&mut body)?).filter(|group| *group > 0);
+        let has_end = read_integer(&mut body)? != 0;
+        Some((Preferences { max_age, has_end }, group.map(|group| group - u64::from(self.0 <= 5))))
+    }
+
+    /// Decodes one update of a subscription, and advances `input` past it. Returns `None` if `input` is too short.
+    pub(super) fn decode_update(self, input: &mut &[u8]) -> Option<Preferences> {
+        let mut unread = *input;
+        let update = self.decode_preferences(read_bytes(&mut unread)?);
+        *input = unread;
+        // The MoQ library ends the subscription at a malformed one.
+        Some(
+            update.map_or(Preferences { max_age: Duration::ZERO, has_end: true }, |(preferences, _)| {
+                preferences
+            }),
+        )
+    }
+
+    /// Returns the subscription id and the sequence, if `header` is exactly that of a stream with a whole group.
+    pub(super) fn decode_group_header(self, mut header: &[u8]) -> Option<(u64, u64)> {
+        let (stream_type, mut body) = (read_integer(&mut header)?, read_bytes(&mut header)?);
+        let (id, sequence) = (read_integer(&mut body)?, read_integer(&mut body)?);
+        let first_index = if self.0 >= 6 { read_integer(&mut body)? } else { 0 };
+        (stream_type == GROUP_STREAM && first_index == 0 && body.is_empty() && header.is_empty())
+            .then_some((id, sequence))
+    }
+
+    /// Appends what precedes a frame of `byte_count` bytes. `previous_timestamp` is 0 for the first of a group.
+    pub(super) fn encode_frame_header(
+        self,
+        output: &mut Vec<u8>,
+        previous_timestamp: u64,
+        timestamp: u64,
+        byte_count: usize,
+    ) -> Result<(), StreamError> {
+        if self.has_timestamps() {
+            // Zigzag coding. Timestamps have 62 bits, so this does not overflow.
+            let distance =
+                2 * timestamp.abs_diff(previous_timestamp) - u64::from(timestamp < previous_timestamp);
+            VarInt::try_from(distance).or(Err(StreamError::MalformedTrack))?;
+            write_integer(output, distance);
+        }
+        write_integer(output, byte_count as u64);
+        Ok(())
     }
 
     /// Returns the start of a stream that requests the announcements below `prefix`.
@@ -216,10 +275,14 @@ mod tests {
         ] {
             let message = encode_message(Some(SUBSCRIBE_STREAM), &[b"\x09\x03cam\x02hd", fields].concat());
             let start = expected_group.map(|group| (group, Duration::from_millis(50)));
-            let expected = Request::Track { broadcast: Path::new("cam"), name: "hd".into(), start };
-            assert_eq!(Draft(draft).decode_request(&message), Some(expected), "draft {draft}");
+            let max_age = if draft <= 2 { Duration::MAX } else { Duration::from_millis(50) };
+            let subscription = Some((9, Preferences { max_age, has_end: false }));
+            let expected =
+                Request::Track { broadcast: Path::new("cam"), name: "hd".into(), start, subscription };
+            assert_eq!(Draft(draft).decode_request(&mut &message[..]), Some(expected), "draft {draft}");
             assert!(
-                (0..message.len()).all(|length| Draft(draft).decode_request(&message[..length]).is_none())
+                (0..message.len())
+                    .all(|length| Draft(draft).decode_request(&mut &message[..length]).is_none())
             );
         }
     }
@@ -228,14 +291,40 @@ mod tests {
     fn subscription_without_a_start_and_a_max_age_starts_at_the_newest_group() {
         let message = encode_message(Some(SUBSCRIBE_STREAM), b"\x09\x03cam\x02hd\0\0\0\0\0\0");
         let start = Some((NEWEST_GROUP, Duration::ZERO));
-        let expected = Request::Track { broadcast: Path::new("cam"), name: "hd".into(), start };
-        assert_eq!(Draft(6).decode_request(&message), Some(expected));
+        let subscription = Some((9, Preferences { max_age: Duration::ZERO, has_end: false }));
+        let expected = Request::Track { broadcast: Path::new("cam"), name: "hd".into(), start, subscription };
+        assert_eq!(Draft(6).decode_request(&mut &message[..]), Some(expected));
+    }
+
+    #[test]
+    fn decodes_each_complete_update() {
+        let mut input = &b"\x06\0\x32\0\0\0\0\x06\0\x05\0\x09\0\0\x06\0"[..];
+        let updates = Vec::from_iter(std::iter::from_fn(|| Draft(6).decode_update(&mut input)));
+        let expected = [(50, false), (5, true)]
+            .map(|(max_age_ms, has_end)| Preferences { max_age: Duration::from_millis(max_age_ms), has_end });
+        assert_eq!((&updates[..], input), (&expected[..], &b"\x06\0"[..]));
+    }
+
+    #[test]
+    fn leaves_a_partial_group_to_the_library() {
+        assert_eq!(Draft(5).decode_group_header(b"\0\x02\x09\x07"), Some((9, 7)));
+        assert_eq!(Draft(6).decode_group_header(b"\0\x03\x09\x07\0"), Some((9, 7)));
+        assert_eq!(Draft(6).decode_group_header(b"\0\x03\x09\x07\x01"), None);
+    }
+
+    #[test]
+    fn encodes_timestamps_as_signed_differences() {
+        for (draft, timestamp, expected) in [(4, 12, &[3][..]), (5, 12, &[4, 3]), (5, 8, &[3, 3])] {
+            let mut output = Vec::new();
+            Draft(draft).encode_frame_header(&mut output, 10, timestamp, 3).unwrap();
+            assert_eq!(output, expected, "draft {draft}, timestamp {timestamp}");
+        }
     }
 
     #[test]
     fn leaves_other_and_malformed_requests_to_the_library() {
         for message in [&b"\x04"[..], b"\x02\x02\x00\x09", b"\x01\x02\x01\xff"] {
-            assert_eq!(Draft(6).decode_request(message), Some(Request::Other), "{message:?}");
+            assert_eq!(Draft(6).decode_request(&mut &*message), Some(Request::Other), "{message:?}");
         }
     }
 }

@@ -17,3 +17,4 @@ mod migration;
 mod open_bugs;
 mod operations;
 mod sources;
+mod viewers;
