@@ -81,7 +81,7 @@ impl From<DenseHistogram> for Histogram {
 }
 
 #[inline]
-fn find_bucket(sample: Micros) -> u16 {
+pub(crate) fn find_bucket(sample: Micros) -> u16 {
     let shift = (sample | 1).ilog2().saturating_sub(PRECISION_BITS);
     (shift << PRECISION_BITS) as u16 + (sample >> shift) as u16
 }

@@ -3,6 +3,7 @@
 mod partial;
 mod phase_tables;
 mod phases;
+mod slow_joins;
 mod summary;
 mod usage;
 
@@ -15,6 +16,8 @@ use trackmesh_trace::{Fault, Micros, SECOND, to_milliseconds};
 pub use self::partial::{PartialReport, SecondSummary};
 pub use self::phases::{Phase, PhaseKind, ProcessRole, RoleSummary, SlowHost, Spread};
 use self::phases::{list_slowest_hosts, summarize_phases};
+pub(crate) use self::slow_joins::{JoinSample, JoinStages};
+pub use self::slow_joins::{JoinWaits, SlowJoin, SlowJoins};
 pub use self::usage::{HostLoad, HostSecond, ProcessLoad, RelayCrash};
 use crate::checker::Oracle;
 use crate::mesh::check_duplicates;
@@ -48,6 +51,7 @@ pub struct Report {
     pub longest_stall_ms: f64,
     pub invalid_edit_count: u64,
     pub black_screen_ms: BlackScreen,
+    pub slow_joins: SlowJoins,
     pub marker_ms: Distribution,
     pub stop_ms: Distribution,
     pub delivery_ms: Distribution,
@@ -176,6 +180,7 @@ impl Checker {
             longest_stall_ms: interruption_ms.max.max(black_screen_ms.all.max).max(delivery_ms.max),
             invalid_edit_count: partial.invalid_edit_count,
             black_screen_ms,
+            slow_joins: partial.join_breakdown.summarize(trace),
             marker_ms: partial.marker_times.summarize(),
             stop_ms: partial.stop_times.summarize(),
             delivery_ms,

@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use trackmesh_trace::{Micros, SECOND, to_milliseconds};
 
+use super::slow_joins::JoinBreakdown;
 use super::usage::{HostUsage, RelayCrash};
 use crate::histogram::Histogram;
 use crate::mesh::{Counters, Duplicates, LinkStates, MoveSeries, OriginChange};
@@ -61,6 +62,7 @@ pub struct PartialReport {
     pub(crate) cold_excess_times: Histogram,
     /// The round trip to the origin for each cold join, and 0 for each cached one.
     pub(crate) join_limit_times: Histogram,
+    pub(crate) join_breakdown: JoinBreakdown,
     pub(crate) marker_times: Histogram,
     pub(crate) stop_times: Histogram,
     pub(crate) delivery_times: Histogram,
@@ -103,6 +105,7 @@ impl PartialReport {
         self.cold_join_times.merge(other.cold_join_times);
         self.cold_excess_times.merge(other.cold_excess_times);
         self.join_limit_times.merge(other.join_limit_times);
+        self.join_breakdown.merge(other.join_breakdown);
         self.marker_times.merge(other.marker_times);
         self.stop_times.merge(other.stop_times);
         self.delivery_times.merge(other.delivery_times);

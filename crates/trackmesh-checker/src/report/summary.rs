@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use super::Report;
 use super::phase_tables::write_phase_tables;
+use super::{Report, SlowJoins};
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -40,6 +40,17 @@ impl fmt::Display for Report {
         }
         if joins.worst_second_p99 > 0.0 {
             write_row!("  worst second", "p99 {:7.2} ms", joins.worst_second_p99);
+        }
+        let SlowJoins { count, cold_count, mean, .. } = self.slow_joins;
+        if count > 0 {
+            write_row!(
+                "  slowest 1%",
+                "{count} joins, {cold_count} cold: {:.1} ms to the marker, {:.1} to a frame, {:.1} to the newest group; round trip {:.1}",
+                mean.marker_ms,
+                mean.first_frame_ms,
+                mean.newest_group_ms,
+                mean.round_trip_ms
+            );
         }
         write_row!("  no frame", "{} censored, {} incomplete", joins.censored, joins.incomplete);
         write_row!("marker", "{}", self.marker_ms);

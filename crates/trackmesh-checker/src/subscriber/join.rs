@@ -5,6 +5,7 @@ use trackmesh_trace::{Micros, Publication};
 use super::context::Context;
 use super::coverage::CoveringEdit;
 use crate::checker::Oracle;
+use crate::report::{JoinSample, JoinStages};
 
 /// Slower tracks are not video, and have no black-screen time.
 const MIN_VIDEO_FPS: f64 = 25.0;
@@ -16,6 +17,9 @@ pub(super) struct Join<'a> {
     /// The epoch of the highest source that was live at the edit.
     publication: &'a Publication,
     requested_at: Micros,
+    applied_at: Micros,
+    /// When the track's first frame arrived, if one has.
+    first_frame_at: Option<Micros>,
 }
 
 impl<'a> Join<'a> {
@@ -35,7 +39,13 @@ impl<'a> Join<'a> {
             track,
             publication,
             requested_at: edit.requested_at,
+            applied_at: edit.applied_at,
+            first_frame_at: None,
         })
+    }
+
+    pub fn with_first_frame_time(self, first_frame_at: Option<Micros>) -> Self {
+        Self { first_frame_at, ..self }
     }
 
     /// Records the sample, and returns true, if `frame_number` of `publication` starts the newest
@@ -86,7 +96,24 @@ impl<'a> Join<'a> {
             );
         let (report, wait) = (&mut context.report, until.saturating_sub(requested_at));
         report.get_second(requested_at).join_times.record(wait);
-        report.join_limit_times.record(if is_cached { 0 } else { round_trip });
+        let [marker_wait, frame_wait] =
+            [self.applied_at, self.first_frame_at.unwrap_or(until).max(self.applied_at)]
+                .map(|at| at.saturating_sub(requested_at).min(wait));
+        let stages = JoinStages {
+            marker: marker_wait,
+            first_frame: frame_wait - marker_wait,
+            newest_group: wait - frame_wait,
+            round_trip: if is_cached { 0 } else { round_trip },
+        };
+        let (subscriber, publication) = (context.subscriber, self.publication.index);
+        report.join_breakdown.record_join(JoinSample {
+            requested_at,
+            subscriber,
+            publication,
+            is_cached,
+            stages,
+        });
+        report.join_limit_times.record(stages.round_trip);
         if is_cached {
             report.cached_join_times.record(wait);
         } else {

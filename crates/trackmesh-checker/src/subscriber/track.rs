@@ -32,6 +32,7 @@ enum Delivery {
 pub(super) struct TrackState {
     history: History,
     delivery: Delivery,
+    first_frame_at: Option<Micros>,
     pub last_frame_at: Option<Micros>,
     /// The time of the delivery's last event, or `Micros::MAX` from an interruption notice to the next frame.
     silent_since: Micros,
@@ -50,6 +51,7 @@ impl TrackState {
         Self {
             history: History { track, edit, entries: Vec::new() },
             delivery: Delivery::Idle,
+            first_frame_at: None,
             last_frame_at: None,
             silent_since: Micros::MAX,
             interrupted_since: None,
@@ -188,8 +190,13 @@ impl TrackState {
         }
         if self.is_join_pending && publication.is_group_start(frame_number) {
             let join = Join::find(oracle, self.history.track, self.history.edit);
-            self.is_join_pending =
-                join.is_some_and(|join| !join.try_complete(context, publication, frame_number));
+            self.is_join_pending = join.is_some_and(|join| {
+                !join.with_first_frame_time(self.first_frame_at).try_complete(
+                    context,
+                    publication,
+                    frame_number,
+                )
+            });
         }
     }
 
@@ -244,7 +251,11 @@ impl TrackState {
         if self.is_join_pending
             && let Some(join) = Join::find(oracle, track, edit)
         {
-            join.record_incomplete(context, until.min(context.now), is_uncovered);
+            join.with_first_frame_time(self.first_frame_at).record_incomplete(
+                context,
+                until.min(context.now),
+                is_uncovered,
+            );
         }
     }
 
@@ -266,6 +277,7 @@ impl TrackState {
     #[cold]
     fn check_first_frame(&mut self, oracle: &Oracle, context: &mut Context, publication: &Publication) {
         self.has_frame = true;
+        self.first_frame_at.get_or_insert(context.now);
         self.identify_publication(oracle, context, publication);
         let is_later = |other: &Publication| {
             other.index > publication.index

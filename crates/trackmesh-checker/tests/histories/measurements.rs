@@ -1,7 +1,7 @@
 //! Black-screen time, merging, and the shape of the report.
 
 use serde_json::json;
-use trackmesh_checker::BlackScreen;
+use trackmesh_checker::{BlackScreen, JoinWaits};
 
 use crate::support::*;
 
@@ -21,6 +21,19 @@ fn measures_to_first_frame_of_newest_group() {
     let history = join_track(History::new(create_checker(&[])), 10_010).wait_until(10_015).start_track(0, 9);
     let joins = assert_join(history.receive_groups(9..10).wait_until(10_040).receive_remainder(10), 30.0);
     assert_eq!((joins.cold.count, joins.cached.count, joins.censored), (1, 0, 0));
+}
+
+#[test]
+fn divides_the_slowest_join_at_its_marker_and_its_first_frame() {
+    let history =
+        History::new(create_checker(&[])).wait_until(10_010).request_edit(&[TRACK]).wait_until(10_012);
+    let history = history.receive_marker(&[TRACK]).wait_until(10_017).start_track(0, 9).receive_groups(9..10);
+    let joins = history.wait_until(10_040).receive_remainder(10).build_report().slow_joins;
+    let expected =
+        JoinWaits { marker_ms: 2.0, first_frame_ms: 5.0, newest_group_ms: 23.0, round_trip_ms: 0.0 };
+    assert_eq!((joins.count, joins.cold_count, joins.mean), (1, 1, expected));
+    let example = &joins.examples[0];
+    assert_eq!((&*example.relay, &*example.origin, example.waits), ("edge", "origin", expected));
 }
 
 #[test]
