@@ -71,6 +71,8 @@ pub(crate) struct PathQuery {
 
 #[derive(Deserialize)]
 struct SessionQuery {
+    #[serde(default)]
+    relays_only: bool,
     /// Leaves out the interest that does not cover this path.
     #[serde(default, deserialize_with = "deserialize_optional_path")]
     path: Option<Path>,
@@ -185,7 +187,8 @@ async fn get_relay(State(relay): RelayState) -> Json<RelayStatus> {
 }
 
 async fn list_sessions(State(relay): RelayState, Query(query): Query<SessionQuery>) -> Response {
-    let mut listing = SessionListing::default();
+    let mut listing =
+        if query.relays_only { SessionListing::without_clients() } else { SessionListing::default() };
     let slice_count = relay.read_in_slices(|core, now| core.advance_session_listing(now, &mut listing)).await;
     let encode_sessions = move || {
         query.path.inspect(|path| listing.retain_covering(path));

@@ -81,13 +81,20 @@ impl Sampler {
     /// A failed request is not an error: the checker knows which relays must have answered.
     async fn take_sample(self, relay: usize, endpoint: Endpoint) -> Result<()> {
         let address = &self.addresses[relay];
+        // Clients' sessions are checked only after the trace's end, and an edge may have thousands.
+        let end_time = self.checker.get_end_time();
+        let is_playing = self.clock.now() < end_time;
         let target = match endpoint {
+            Endpoint::Sessions if is_playing => "/v1/sessions?relays_only=true",
             Endpoint::Sessions => "/v1/sessions",
             Endpoint::Metrics => "/metrics",
         };
         let Ok(body) = AdminClient::default().get_body(address, target).await else { return Ok(()) };
         let now = self.clock.now();
         let result = match endpoint {
+            Endpoint::Sessions if is_playing => {
+                self.lock_mesh().record_sessions(relay, now.min(end_time - 1), &body)
+            }
             Endpoint::Sessions => self.lock_mesh().record_sessions(relay, now, &body),
             Endpoint::Metrics => self.lock_mesh().record_metrics(relay, now, str::from_utf8(&body)?),
         };

@@ -29,6 +29,7 @@ pub struct SessionListing {
     direction_count: usize,
     /// The next entry of the direction after those.
     start: Option<(Scope, Prefix)>,
+    omits_clients: bool,
 }
 
 const DIRECTION_COUNT: usize = 2;
@@ -39,6 +40,11 @@ fn list_directions(session: &mut SessionStatus) -> [&mut DirectionStatus; 2 * DI
 }
 
 impl SessionListing {
+    /// Returns a listing of the sessions with relays, whose cost does not grow with an edge's viewers.
+    pub fn without_clients() -> Self {
+        Self { omits_clients: true, ..Self::default() }
+    }
+
     /// Removes the interest entries that do not cover `path`.
     pub fn retain_covering(&mut self, path: &Path) {
         let ancestors = Vec::from_iter((0..=path.segments().count()).map(|depth| path.truncate(depth)));
@@ -70,7 +76,9 @@ impl<R: Role> Engine<R> {
     }
 
     pub fn advance_session_listing(&self, now: Timestamp, listing: &mut SessionListing) -> ControlFlow<()> {
-        let list_ids = || Vec::from_iter(self.node.sessions.iter().map(|session| session.id)).into_iter();
+        let omits_clients = listing.omits_clients;
+        let sessions = self.node.sessions.iter().filter(|session| !omits_clients || session.has_relay_peer());
+        let list_ids = || Vec::from_iter(sessions.clone().map(|session| session.id)).into_iter();
         let mut budget = create_snapshot_budget();
         loop {
             budget.spend(Work::Visit, self.copy_interest(listing));

@@ -91,6 +91,19 @@ fn answers_while_stalled_connections_exceed_the_limit() {
 }
 
 #[test]
+fn omits_the_sessions_of_clients_on_request() {
+    let [origin, _edge] = start_chain();
+    let _publisher = spawn_synthetic_publisher(&[&origin], &["/cup/final"]);
+    let list_kinds = |target: &str| {
+        let sessions: Vec<Value> = serde_json::from_str(&origin.request_admin(target).unwrap().1).unwrap();
+        Vec::from_iter(sessions.iter().map(|session| session["kind"].clone()))
+    };
+    wait_until("the origin has both sessions", || list_kinds("/v1/sessions").len() == 2);
+
+    assert_eq!(list_kinds("/v1/sessions?relays_only=true"), ["relay"]);
+}
+
+#[test]
 fn lists_tracks_that_the_relay_does_not_carry() {
     let [origin, edge] = start_chain();
     let tracks = ["/league/match-1", "/league/match-1/cam-1", "/league/a&b/cam-1", "/cup/final"];
