@@ -130,7 +130,8 @@ fn encode_announcements() -> Vec<u8> {
     for track in 0..TRACK_COUNT {
         let path = format!("{}/r{}", format_prefix(track / RENDITION_COUNT), track % RENDITION_COUNT);
         let (alias, epoch) = (Alias(track as u64), Epoch(track as u64));
-        TrackMessage::Announce(Announce::new(Scope::ANY, alias, path.parse().unwrap(), epoch)).encode(&mut input);
+        TrackMessage::Announce(Announce::new(Scope::ANY, alias, path.parse().unwrap(), epoch))
+            .encode(&mut input);
     }
     input
 }
@@ -147,7 +148,8 @@ fn encode_frame(track: usize, index: usize, input: &mut Vec<u8>) {
 
 fn main() {
     let (viewer_count, session_count) = (get_option("viewers", 10_000), get_option("sessions", 400));
-    let (edit_rate, frame_rate, has_relays) = (get_option("edits", 1), get_option("fps", 30), get_option("relays", 0) > 0);
+    let (edit_rate, frame_rate, has_relays) =
+        (get_option("edits", 1), get_option("fps", 30), get_option("relays", 0) > 0);
     let mut config = RelayConfig::new("hub".parse().unwrap());
     config.timers.flush_interval = Duration::from_millis(get_option("flush_ms", 16) as u64);
     config.limits.cache_bytes = 2 << 30;

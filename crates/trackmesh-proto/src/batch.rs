@@ -78,10 +78,4 @@ impl<'a> Batch<'a> {
         self.record_bytes += byte_count;
         byte_count
     }
-
-    #[inline]
-    pub fn write_encoded_chunks(&mut self, bytes: &[u8]) {
-        self.bytes.extend_from_slice(bytes);
-        self.record_bytes += bytes.len();
-    }
 }

@@ -20,6 +20,8 @@ pub(crate) enum Timer {
     /// Large collections are being dropped.
     Free,
     Sweep,
+    /// Cursors of the session may have expired (E6).
+    CursorExpiry(Slot),
     /// At a relay, the track's local state times out. At a subscriber, its path is examined.
     Track(TrackId),
 

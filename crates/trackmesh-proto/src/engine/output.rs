@@ -46,15 +46,12 @@ impl<R: Role> Engine<R> {
             && batch.has_capacity()
             && self.node.context.budget.has_capacity();
         let has_more = has_output && !awaits_ack;
-        // A full batch may end inside a buffered record.
-        let is_inside_record = has_more
-            && self.role.get_responder(slot).is_some_and(|responder| responder.count_buffered_bytes() > 0);
         let session = &mut self.node.sessions[slot];
         let record_bytes = session.count_record_bytes() + (batch.len() - batch.count_control_bytes()) as u64;
-        if !is_inside_record && session.link_delay.is_after_burst(record_bytes) && session.has_relay_peer() {
+        if session.link_delay.is_after_burst(record_bytes) && session.has_relay_peer() {
             batch.write_session_message(session.link_delay.build_clock(now, record_bytes));
         }
-        if !is_inside_record && self.node.sessions[slot].send_window.handle_batch(progress, batch.len()) {
+        if self.node.sessions[slot].send_window.handle_batch(progress, batch.len()) {
             batch.write_session_message(SessionMessage::Ping);
         }
 
@@ -80,11 +77,8 @@ impl<R: Role> Engine<R> {
         })
     }
 
-    /// Writes buffered records, then `HELLO`, `ACK` and markers, where they are due.
+    /// Writes `HELLO`, `ACK` and markers, where they are due.
     pub(super) fn write_replies(&mut self, slot: Slot, batch: &mut Batch<'_>) {
-        if let Some(responder) = self.role.get_responder_mut(slot) {
-            responder.write_buffered_records(&mut self.node.context, batch);
-        }
         let session = &mut self.node.sessions[slot];
         if !session.has_sent_hello {
             if session.peer.is_none() && !session.options.is_dialler {

@@ -71,9 +71,8 @@ impl Publisher {
             let sent_ends = self.ended_tracks.partition_point(|(end, _)| end.time < time);
             let write_count =
                 sent_ends.checked_sub(1).map_or(0, |index| self.ended_tracks[index].0.write_count);
-            let buffered_bytes = session.responder.count_buffered_bytes() as u64;
             let sent = SentOffset {
-                offset: node.sessions[slot].detector.count_sent_bytes() + buffered_bytes,
+                offset: node.sessions[slot].detector.count_sent_bytes(),
                 sent_at: now,
                 checkpoint: Checkpoint { write_count, time },
                 shares: session.announced_shares,

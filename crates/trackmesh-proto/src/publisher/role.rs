@@ -57,7 +57,6 @@ pub(super) struct Publisher {
     pub tracks: PublishedTracks,
     pub sessions: BTreeMap<Slot, PublisherSession>,
     pub stall_detector: StallDetector,
-    chunk_buffer: Vec<u8>,
     /// The point after the latest write.
     pub written: Checkpoint,
     /// For each share, the bytes written since a session that carries it last had nothing to send.
@@ -153,7 +152,6 @@ impl Publisher {
         let (has_lost_records, running_track_count, ended_tracks) = Default::default();
         Self {
             client,
-            chunk_buffer: Vec::new(),
             tracks,
             sessions,
             stall_detector: StallDetector::default(),
@@ -253,11 +251,7 @@ impl Publisher {
         let seq = self.tracks.append_record(context.now, id, record);
         let (track, mut records) = (&self.tracks.get_store()[id], NewRecords::default());
         records.push(seq, record, false);
-        records.encode_chunk(
-            track,
-            track.log.get(seq).map(|record| record.get_run(1, 0).bytes),
-            &mut self.chunk_buffer,
-        );
+        records.has_new_rate = track.has_new_rate;
         for PublisherSession { responder, .. } in self.sessions.values_mut() {
             if let Some(entry) = responder.find_cursor(id) {
                 responder.handle_records(context, entry, &records);
@@ -549,7 +543,12 @@ impl Role for Publisher {
         match timer {
             Timer::Sweep => {
                 self.update_cache_duration(node);
-                self.tracks.advance_sweep(&mut node.context, &mut self.sessions);
+                self.tracks.advance_sweep(&mut node.context, &self.sessions);
+            }
+            Timer::CursorExpiry(slot) => {
+                if let Some(session) = self.sessions.get_mut(&slot) {
+                    session.responder.expire_cursors(&mut node.context, self.tracks.get_store());
+                }
             }
             Timer::Release => {
                 self.release_ended_tracks(node);

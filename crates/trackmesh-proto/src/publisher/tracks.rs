@@ -183,15 +183,10 @@ impl PublishedTracks {
         self.store.enforce_cache_limit(context, readers);
     }
 
-    pub fn advance_sweep(&mut self, context: &mut Context, sessions: &mut BTreeMap<Slot, PublisherSession>) {
+    pub fn advance_sweep(&mut self, context: &mut Context, sessions: &BTreeMap<Slot, PublisherSession>) {
         let mut step = self.store.advance_sweep(context);
         while let Some(id) = step.pop_track(&self.store) {
-            let mut has_cursor = false;
-            for PublisherSession { responder, .. } in sessions.values_mut() {
-                has_cursor |= responder
-                    .find_cursor(id)
-                    .is_some_and(|entry| !responder.expire_cursor(context, &self.store[id], entry));
-            }
+            let has_cursor = sessions.values().any(|session| session.responder.find_cursor(id).is_some());
             let readers = JoiningReader(sessions, context.now.saturating_sub(context.timers.retention));
             self.store.expire_records(context, &readers, id);
             // A released track never returns, so it need not wait for another retention.

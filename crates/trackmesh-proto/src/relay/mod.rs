@@ -26,6 +26,7 @@ mod partial_seeks;
 mod peers;
 mod queries;
 mod quotas;
+mod reader_index;
 mod recalls;
 mod role;
 mod route_window;

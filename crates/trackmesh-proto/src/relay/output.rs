@@ -48,8 +48,6 @@ impl Relay {
         let responder = &self.forwarder.get_fan_out()[slot];
         let stream_bytes = node.sessions[slot].detector.count_sent_bytes() + batch.len() as u64;
         if let Some(window) = window
-            // A full batch may end inside a buffered record.
-            && responder.count_buffered_bytes() == 0
             && window.try_probe(context.now, stream_bytes, responder.get_state().count_route_changes())
         {
             batch.write_session_message(SessionMessage::Ping);

@@ -633,6 +633,7 @@ impl Role for Relay {
                     node.sessions.release_slot(slot);
                 }
             }
+            Timer::CursorExpiry(slot) => self.forwarder.expire_cursors(context, slot),
             Timer::RouteWindow(slot) => self.wake_route_changes(context, slot),
             Timer::Phase => self.advance_phase(node),
             Timer::Token(session) if self.admission.try_defer_expiry(context, session) => {}

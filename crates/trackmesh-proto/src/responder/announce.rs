@@ -3,7 +3,7 @@
 use crate::wire::RouteState;
 use smallvec::SmallVec;
 
-use super::cursor::{AnnouncedExtent, CursorState, QueueState};
+use super::cursor::{AnnouncedExtent, CursorState};
 use super::resume_cursors::ResumeCursor;
 use super::scheduler::Class;
 use super::{Cursor, Responder, ResponderEvent, TrackProvider};
@@ -275,8 +275,7 @@ impl Responder {
             {
                 return;
             }
-            let entry =
-                *entry.get_or_insert_with(|| self.cursors.insert(Cursor { track: id, ..Cursor::default() }));
+            let entry = *entry.get_or_insert_with(|| self.insert_cursor(id));
             // `UNPARK` has no `end_seq`, without which the long open group of a held track could replace no stall (D8).
             let hides_records = state == RouteState::Held
                 && scope.has_records()
@@ -313,7 +312,7 @@ impl Responder {
             if next_seq < track.known_end {
                 self.enqueue_cursor(context, entry, Class::Join);
             }
-            self.set_route(context.now, track, entry, scope, Some(state));
+            self.set_route(context, track, entry, scope, Some(state));
             self.uncovered_paths.record_activation(provider.get_store().get_index(), scope, &track.path);
             if has_expired || has_switched_back {
                 self.listings.insert_changed_track(id);
@@ -420,10 +419,10 @@ impl Responder {
     /// Returns whether an active route has records queued, and if so examines it again after them.
     /// They may exist nowhere else, so they go before the withdrawal.
     fn defer_withdrawal(&mut self, context: &mut Context, entry: EntryId, scope: Scope) -> bool {
-        let cursor = &mut self.cursors[entry];
-        let is_deferred = cursor.queue_state != QueueState::Idle && cursor.routes.is_active(scope);
+        let is_deferred =
+            self.scheduler.flags.is_queued(entry) && self.cursors[entry].routes.is_active(scope);
         if is_deferred {
-            cursor.queue_state = QueueState::BeforeWithdrawal;
+            self.scheduler.flags.defer_withdrawal(entry);
             context.statistics.increment(Counter::WithdrawalsDeferred);
         }
         is_deferred

@@ -19,8 +19,8 @@ pub(crate) struct Cursor {
     /// When `routes` last changed, other than while a live stream continued.
     pub(super) changed_at: Timestamp,
     pub(super) state: CursorState,
-    pub(super) queue_state: QueueState,
     pub has_fetches: bool,
+    pub(super) is_in_expiry_queue: bool,
     pub(super) announced_extent: AnnouncedExtent,
 }
 
@@ -55,17 +55,6 @@ pub(super) enum CursorState {
     Live,
 }
 
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
-pub(super) enum QueueState {
-    /// The cursor has sent all that the store has for it.
-    #[default]
-    Idle,
-    /// The cursor is in one of the scheduler's queues.
-    Queued,
-    /// It is queued, and a withdrawal waits for its records.
-    BeforeWithdrawal,
-}
-
 impl TrackEntry for Cursor {
     #[inline]
     fn get_track(&self) -> TrackId {
@@ -95,8 +84,11 @@ impl Cursor {
     /// Returns the `queue_delay` of a chunk, if the next live record arrived at `arrival`.
     #[inline]
     pub(super) fn get_queue_delay(&self, now: Timestamp, track: &Track, arrival: Timestamp) -> u8 {
-        let wait = Chunk::encode_delay(now.duration_since(arrival.max(self.changed_at)));
-        track.queue_delay.saturating_add(wait)
+        let since = arrival.max(self.changed_at);
+        if now < since + Chunk::DELAY_UNIT {
+            return track.queue_delay;
+        }
+        track.queue_delay.saturating_add(Chunk::encode_delay(now.duration_since(since)))
     }
 
     /// Returns the class of records that have become available, by a repair if `is_repair`.
@@ -119,22 +111,45 @@ impl Cursor {
                 && self.next_seq <= track.join.seq)
     }
 
-    /// Returns whether [`Responder::expire_cursor`] will at some time change the cursor.
-    pub fn is_expiring(&self) -> bool {
+    /// Returns whether [`Responder::expire_cursors`] will at some time change the cursor.
+    pub(super) fn is_expiring(&self) -> bool {
         self.routes.has_parked() || self.routes.is_empty()
     }
 }
 
 impl Responder {
+    pub(super) fn insert_cursor(&mut self, track: TrackId) -> EntryId {
+        let entry = self.cursors.insert(Cursor { track, ..Cursor::default() });
+        self.scheduler.flags.insert(entry);
+        entry
+    }
+
+    /// Returns a cursor for a change after which it may not be steady.
+    pub(super) fn modify_cursor(&mut self, entry: EntryId) -> &mut Cursor {
+        self.scheduler.flags.set_steady(entry, false);
+        &mut self.cursors[entry]
+    }
+
+    /// Returns whether a cursor has a live stream, and nothing to send or wait for but that stream's records.
+    #[inline]
+    pub(super) fn is_steady(&self, entry: EntryId) -> bool {
+        let cursor = &self.cursors[entry];
+        cursor.state == CursorState::Live
+            && !cursor.has_fetches
+            && cursor.routes.has_live_stream()
+            && !self.repair_waits.contains_key(&cursor.track)
+    }
+
     pub(super) fn set_route(
         &mut self,
-        now: Timestamp,
+        context: &mut Context,
         track: &Track,
         entry: EntryId,
         scope: Scope,
         state: Option<RouteState>,
     ) {
-        let cursor = &mut self.cursors[entry];
+        self.scheduler.flags.set_steady(entry, false);
+        let (now, cursor) = (context.now, &mut self.cursors[entry]);
         let had_live_stream = cursor.routes.has_live_stream();
         let has_changed = cursor.routes.get(scope) != state;
         let was_held = cursor.routes.get(scope) == Some(RouteState::Held);
@@ -159,6 +174,7 @@ impl Responder {
         } else if !cursor.routes.has_parked() {
             self.park_times.remove(&cursor.track);
         }
+        self.schedule_expiry(context, entry);
         self.report_cursor(entry);
     }
 
@@ -199,17 +215,17 @@ impl Responder {
         if self.cursors[entry].has_fetches {
             self.enqueue_cursor(context, entry, Class::Backlog);
         }
-        self.set_route(context.now, track, entry, scope, state);
+        self.set_route(context, track, entry, scope, state);
     }
 
     pub(super) fn report_cursor(&mut self, entry: EntryId) {
         let cursor = &self.cursors[entry];
-        let reader = (cursor.has_fetches || cursor.routes.has_active()).then_some(entry);
-        self.events.push_back(ResponderEvent::CursorChanged { track: cursor.track, reader });
+        let is_active = cursor.has_fetches || cursor.routes.has_active();
+        self.events.push_back(ResponderEvent::CursorChanged { track: cursor.track, entry, is_active });
     }
 
     pub(super) fn enqueue_cursor(&mut self, context: &mut Context, entry: EntryId, class: Class) {
-        self.scheduler.push(class, entry, &mut self.cursors[entry]);
+        self.scheduler.push(class, entry);
         context.urgent.push(self.slot);
     }
 
@@ -221,31 +237,8 @@ impl Responder {
         }
     }
 
-    /// Schedules the withdrawal of parked routes, and later removes the cursor. Returns whether it is removed.
-    pub fn expire_cursor(&mut self, context: &mut Context, track: &Track, entry: EntryId) -> bool {
-        let cursor = &self.cursors[entry];
-        if context.now < cursor.changed_at + context.timers.park_duration {
-            return false;
-        }
-        if cursor.routes.iter_parked().any(|scope| self.has_parking_expired(context, track, entry, scope)) {
-            self.listings.insert_changed_track(cursor.track);
-            context.deferred.push(self.slot);
-        }
-        // An edit that crossed the withdrawal had no resume cursor. A relay's edit may wait behind its own records,
-        // and its listing for an upstream.
-        let awaits_edit = || {
-            self.policy.names_origins
-                && (context.now < cursor.changed_at + context.timers.retention || self.awaits_listing(track))
-        };
-        let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle && !awaits_edit();
-        if is_unused {
-            self.cursors.remove(entry);
-        }
-        is_unused
-    }
-
     /// Returns whether the peer requests `track` from one of its origins, within a prefix that is not yet synced.
-    fn awaits_listing(&self, track: &Track) -> bool {
+    pub(super) fn awaits_listing(&self, track: &Track) -> bool {
         let list_scopes = |class| track.origins.iter().map(move |origin| Scope::new(*origin, class));
         self.classes.iter().flat_map(list_scopes).any(|scope| {
             self.state.get_interest().get(scope).covers(&track.path)
@@ -255,6 +248,9 @@ impl Responder {
 
     /// See [`Readers::list_read_seqs`].
     pub fn list_cursor_seqs(&self, track: &Track, entry: EntryId, seqs: &mut Vec<Seq>) {
+        if self.scheduler.flags.is_steady(entry) && !self.scheduler.flags.is_queued(entry) {
+            return;
+        }
         let cursor = &self.cursors[entry];
         if cursor.next_seq < track.head_seq && cursor.routes.has_live_stream() {
             seqs.push(cursor.next_seq);
@@ -274,7 +270,7 @@ impl Readers for Responder {
 
     fn is_awaited(&self, id: TrackId, seq: Seq) -> bool {
         self.cursors
-            .get(id)
-            .is_some_and(|cursor| cursor.queue_state != QueueState::Idle && cursor.next_seq <= seq)
+            .find(id)
+            .is_some_and(|entry| self.scheduler.flags.is_queued(entry) && self.cursors[entry].next_seq <= seq)
     }
 }

@@ -54,7 +54,7 @@ impl Responder {
                 for entry in
                     Vec::from_iter(self.cursors.iter().filter_map(|cursor| self.cursors.find(cursor.track)))
                 {
-                    self.cursors[entry].schedule_rate();
+                    self.modify_cursor(entry).schedule_rate();
                 }
             }
             self.classes.insert(edit.scope.get_class());
@@ -149,7 +149,7 @@ impl Responder {
         if ids.len() < SLICE_LENGTH {
             return self.park_routes(context, store, scope, &ids);
         }
-        self.send_buffer.set_open(false);
+        self.is_drained = false;
         self.uncovered_paths.push_paths(context, store.get_index(), scope, paths);
     }
 

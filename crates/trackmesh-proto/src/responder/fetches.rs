@@ -85,7 +85,7 @@ impl Responder {
                 self.fetches.background_tracks.insert(id);
             }
             self.fetches.by_track.get_or_insert_default(id).push(range);
-            self.cursors[entry].has_fetches = true;
+            self.modify_cursor(entry).has_fetches = true;
             self.report_cursor(entry);
             self.enqueue_cursor(context, entry, Class::Backlog);
         } else {

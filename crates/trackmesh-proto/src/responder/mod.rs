@@ -6,19 +6,21 @@
 mod announce;
 mod backlog_trend;
 mod cursor;
+mod cursor_flags;
 mod cut;
 mod denial;
 mod edit_validator;
+mod expiry;
 mod fetches;
 mod held_fetches;
 mod listings;
+mod new_records;
 mod overdue;
 mod pauses;
 mod request_times;
 mod resume_cursors;
 mod scheduler;
 mod send;
-mod send_buffer;
 mod snapshot;
 mod transmit;
 
@@ -38,10 +40,9 @@ pub(crate) use self::denial::DenialPolicy;
 use self::edit_validator::EditValidator;
 use self::fetches::FetchJobs;
 use self::listings::Listings;
+pub(crate) use self::new_records::NewRecords;
 use self::resume_cursors::ResumeCursors;
 use self::scheduler::Scheduler;
-pub(crate) use self::send_buffer::NewRecords;
-use self::send_buffer::SendBuffer;
 pub(crate) use self::transmit::RouteChanges;
 use crate::context::Context;
 use crate::interest::{Availability, Cut, DirectionState, ParkingQueue};
@@ -89,6 +90,7 @@ pub(crate) struct Responder {
     /// The routes whose stall, or whose change from held to live, is still to be announced.
     switched_routes: BTreeSet<(TrackId, Scope)>,
     cursors: TrackMap<Cursor>,
+    expiry_queue: expiry::ExpiryQueue,
     /// The first skipped record of each cursor that has sent only gaps since. Only the status reads it.
     skip_starts: BTreeMap<TrackId, Seq>,
     /// The live streams that have waited for a repair since their last chunk. A flag would add 8 bytes to a cursor.
@@ -98,7 +100,8 @@ pub(crate) struct Responder {
     /// because their origin may have been lost meanwhile.
     deferred_tracks: BTreeSet<TrackId>,
     overdue_routes: overdue::OverdueRoutes,
-    send_buffer: SendBuffer,
+    /// Whether the last batch left nothing unsent.
+    is_drained: bool,
     scheduler: Scheduler,
     fetches: FetchJobs,
     /// Those of the paused cursors. A missing one has expired.
@@ -193,9 +196,11 @@ pub(crate) enum ResponderEvent {
     PrefixAdded { scope: Scope, prefix: Prefix },
     /// It follows the additions of its edit.
     PrefixRemoved { scope: Scope, prefix: Prefix },
-    /// The routes or fetches of a track's cursor changed. `reader` is set if it needs the track's records.
-    CursorChanged { track: TrackId, reader: Option<EntryId> },
-    /// The cursor waits for [`Responder::handle_record`] or [`Responder::wake_cursor`].
+    /// The routes or fetches of a track's cursor changed. It `is_active` if it needs the track's records.
+    CursorChanged { track: TrackId, entry: EntryId, is_active: bool },
+    /// The cursor has expired, and `entry` may be reused.
+    CursorRemoved { track: TrackId, entry: EntryId },
+    /// The cursor waits for [`Responder::handle_records`] or [`Responder::wake_cursor`].
     RecordsMissing(MissingRecords),
     /// The peer has no capacity for a route of `path` (E10).
     RouteRefused { scope: Scope, path: Path },
@@ -211,7 +216,7 @@ impl Responder {
     pub fn new(slot: Slot) -> Self {
         let (policy, state, edit_validator, cut, uncovered_paths, last_marker_id, request_times) =
             Default::default();
-        let (resume_cursors, listings, cursors, send_buffer, scheduler, fetches, events) = Default::default();
+        let (resume_cursors, listings, cursors, scheduler, fetches, events) = Default::default();
         Self {
             slot,
             policy,
@@ -241,7 +246,8 @@ impl Responder {
             held_fetches: Default::default(),
             deferred_tracks: BTreeSet::new(),
             cursors,
-            send_buffer,
+            expiry_queue: Default::default(),
+            is_drained: false,
             scheduler,
             fetches,
             events,
@@ -276,10 +282,9 @@ impl Responder {
         Some(key)
     }
 
-    /// Removes a cursor of a closed session, and returns its track.
-    pub fn pop_cursor(&mut self) -> Option<TrackId> {
-        self.send_buffer.set_open(false);
-        self.cursors.pop().map(|cursor| cursor.track)
+    /// Removes a cursor of a closed session.
+    pub fn pop_cursor(&mut self) -> Option<(TrackId, EntryId)> {
+        self.cursors.pop_entry().map(|(entry, cursor)| (cursor.track, entry))
     }
 
     pub fn get_edit_parameters(&self) -> &Parameters {
@@ -307,7 +312,7 @@ impl Responder {
 
     /// Returns whether the last batch left nothing unsent, and no fetch is unanswered.
     pub fn is_caught_up(&self) -> bool {
-        self.send_buffer.is_open() && self.fetches.len() == 0 && !self.has_route_changes()
+        self.is_drained && self.fetches.len() == 0 && !self.has_route_changes()
     }
 
     pub fn has_route_changes(&self) -> bool {
@@ -351,7 +356,7 @@ impl Responder {
 
     /// Frees spare buffer capacity, and the resume cursors if the peer has sent none for one retention.
     pub fn trim_memory(&mut self, context: &mut Context) {
-        self.send_buffer.shrink();
+        self.scheduler.shrink_queues();
         self.events.shrink_to_fit();
         self.resume_cursors.expire(context);
         self.leases.retain(|id, _| self.cursors.find(*id).is_some());

@@ -42,7 +42,7 @@ impl Responder {
         let duration = pause.duration.min(context.timers.unusable_timeout);
         self.leases
             .insert(id, Lease { seq: pause.seq, expires_at: context.now + duration, min_wait: duration / 2 });
-        self.cursors[entry].state = CursorState::Paused;
+        self.modify_cursor(entry).state = CursorState::Paused;
         self.wake_cursor(context, &store[id], entry);
     }
 

@@ -10,15 +10,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::Cursor;
 use super::backlog_trend::BacklogTrend;
-use super::cursor::QueueState;
+use super::cursor_flags::CursorFlags;
 use crate::store::EntryId;
 
 /// The payload of one packet. A smaller write costs about as much CPU time.
 const PACKET_BYTES: usize = 1400;
 
-/// A session that has had a backlog for this long ranks its cursors.
+/// A session that has had a backlog for this long may rank its cursors.
 const RANKING_DELAY: Duration = Duration::from_millis(50);
 /// A ranked cursor that is not served for this long is starved (D16).
 const STARVATION_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +31,8 @@ const RATE_TOLERANCE: Duration = Duration::from_millis(100);
 const IDLE_TRACK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Such a track has the weight of one that publishes its whole cache in this time.
 const IDLE_TRACK_DRAIN_SECONDS: u64 = 5;
+
+const RETAINED_QUEUE_LENGTH: usize = 1024;
 
 /// A kind of output that competes for a saturated session.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -85,6 +86,9 @@ struct StarvationScan {
 pub(super) struct Scheduler {
     /// One for each class of records.
     queues: [VecDeque<EntryId>; 3],
+    pub flags: CursorFlags,
+    /// Whether newly queued live and backlog cursors are ranked. Otherwise they are served in round-robin order.
+    pub is_ranking: bool,
     /// Since when the session has had a backlog.
     saturated_at: Option<Timestamp>,
     /// The live and backlog cursors of a saturated session, by rank and by when they were queued.
@@ -112,9 +116,8 @@ pub(super) struct Scheduler {
 
 impl Scheduler {
     #[inline]
-    pub fn push(&mut self, class: Class, entry: EntryId, cursor: &mut Cursor) {
-        if cursor.queue_state == QueueState::Idle {
-            cursor.queue_state = QueueState::Queued;
+    pub fn push(&mut self, class: Class, entry: EntryId) {
+        if self.flags.mark_queued(entry) {
             self.queues[class as usize].push_back(entry);
         }
     }
@@ -131,7 +134,9 @@ impl Scheduler {
         byte_count: usize,
         track: &Track,
     ) {
-        let Some(mut rank) = self.popped_rank else { return self.queues[class as usize].push_back(entry) };
+        let Some(mut rank) = self.popped_rank.filter(|_| self.is_ranking) else {
+            return self.queues[class as usize].push_back(entry);
+        };
         // Until the first sweep, a large track must not count as the smallest.
         let rate = if track.rate == Rate::default() { Rate::TYPICAL } else { track.rate };
         let mut rate = rate.to_bytes_per_second() as u64;
@@ -168,6 +173,14 @@ impl Scheduler {
 
     #[inline]
     pub fn pop(&mut self, now: Timestamp, class: Class) -> Option<EntryId> {
+        if self.has_ranked_cursors() {
+            return self.pop_ranked(now, class);
+        }
+        self.popped_rank = None;
+        self.queues[class as usize].pop_front()
+    }
+
+    fn pop_ranked(&mut self, now: Timestamp, class: Class) -> Option<EntryId> {
         self.is_recovery_turn = self.backlog_trend.is_shrinking()
             && self.by_rank.first().is_some_and(|(_, ticket)| now < self.by_ticket[ticket].0.rate_deadline);
         let ticket = match class {
@@ -215,12 +228,14 @@ impl Scheduler {
         self.backlog_trend.update(now, sent_size);
     }
 
-    /// Ranks the newly queued cursors of a saturated session.
+    /// Returns whether the session has had a backlog for [`RANKING_DELAY`].
     #[inline]
+    pub fn has_lasting_backlog(&self, now: Timestamp) -> bool {
+        self.saturated_at.is_some_and(|time| now >= time + RANKING_DELAY)
+    }
+
+    /// Ranks a slice of the newly queued cursors.
     pub fn rank_cursors<'a>(&mut self, now: Timestamp, get_track: impl Fn(EntryId) -> &'a Track) {
-        if self.saturated_at.is_none_or(|time| now < time + RANKING_DELAY) {
-            return;
-        }
         for class in [Class::Live, Class::Backlog] {
             for _ in 0..SLICE_LENGTH {
                 let Some(entry) = self.queues[class as usize].pop_front() else { break };
@@ -276,6 +291,13 @@ impl Scheduler {
             class.get_cost()
         };
         self.virtual_times[class as usize] = byte_count as u64 * cost;
+    }
+
+    /// Frees the capacity that a burst has left in empty queues.
+    pub fn shrink_queues(&mut self) {
+        for queue in self.queues.iter_mut().filter(|queue| queue.is_empty()) {
+            queue.shrink_to(RETAINED_QUEUE_LENGTH);
+        }
     }
 
     /// Records that the session has nothing to send.

@@ -7,12 +7,32 @@ use crate::cache::{CachedRecord, RecordRun};
 use crate::context::Context;
 use crate::interest::DirectionState;
 use crate::statistics::{Counter, Statistics};
-use crate::store::{EntryId, Eviction, Track};
+use crate::store::{EntryId, Eviction, Track, TrackStore};
 use crate::wire::Chunk;
 use crate::wire::{GapRange, RecordKind, SessionMessage, TrackMessage};
 use crate::{FetchId, GapReason, Seq, Timestamp};
 
 impl Responder {
+    /// Writes the next chunk of a steady cursor, unless it is missing or late. Returns whether that was the last.
+    #[inline]
+    pub(super) fn write_steady_cursor(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        entry: EntryId,
+        batch: &mut Batch<'_>,
+    ) -> bool {
+        debug_assert!(self.is_steady(entry));
+        let cursor = &self.cursors[entry];
+        let track = &store[cursor.track];
+        let Some(record) = track.log.get(cursor.next_seq) else { return false };
+        if self.skip_late_groups(context, track, cursor, record).is_some() {
+            return false;
+        }
+        self.write_run(context, track, entry, record, batch);
+        self.cursors[entry].next_seq >= track.known_end
+    }
+
     /// Writes a cursor's live records, and its repairs.
     /// Returns false once it must wait for input.
     #[inline]
@@ -152,9 +172,7 @@ impl Responder {
         first_record: CachedRecord<'_>,
         batch: &mut Batch<'_>,
     ) {
-        let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
         let cursor = &mut self.cursors[entry];
-        let queue_delay = cursor.get_queue_delay(context.now, track, first_record.get_arrival());
         if cursor.state != CursorState::Live
             && (self.policy.names_origins || self.has_used_shares)
             && track.is_rate_reported()
@@ -165,14 +183,9 @@ impl Responder {
             self.skip_starts.remove(&cursor.track);
             cursor.state = CursorState::Live;
         }
-        count_run(
-            &run,
-            batch.write_chunk(&run.to_chunk(track.alias, queue_delay)),
-            &mut self.state,
-            &mut context.statistics,
-        );
-        cursor.next_seq += run.record_count;
-        if cursor.state == CursorState::Joining && run.frame_count > 0 {
+        let frame_count = self.write_run(context, track, entry, first_record, batch);
+        let cursor = &mut self.cursors[entry];
+        if cursor.state == CursorState::Joining && frame_count > 0 {
             cursor.state = CursorState::Live;
             if self.policy.measures_joins {
                 let get_request_time = |scope| self.request_times.get_request_time(scope, &track.path);
@@ -181,6 +194,25 @@ impl Responder {
                 context.statistics.join_time.record(wait.min(track.get_age(context.now)));
             }
         }
+    }
+
+    /// Writes one chunk of the live stream, and returns the number of frames that it completes.
+    #[inline(always)]
+    fn write_run(
+        &mut self,
+        context: &mut Context,
+        track: &Track,
+        entry: EntryId,
+        first_record: CachedRecord<'_>,
+        batch: &mut Batch<'_>,
+    ) -> u64 {
+        let (run, cursor) =
+            (first_record.get_run(u64::MAX, batch.count_free_bytes()), &mut self.cursors[entry]);
+        let queue_delay = cursor.get_queue_delay(context.now, track, first_record.get_arrival());
+        let chunk_bytes = batch.write_chunk(&run.to_chunk(track.alias, queue_delay));
+        count_run(&run, chunk_bytes, &mut self.state, &mut context.statistics);
+        cursor.next_seq += run.record_count;
+        run.frame_count
     }
 
     /// Returns the gap over the open group, if the cursor is about to join one that is too large (D1).
@@ -208,6 +240,16 @@ impl Responder {
         if cursor.next_seq >= track.join.seq {
             return None;
         }
+        self.skip_closed_groups(context, track, cursor, record)
+    }
+
+    fn skip_closed_groups(
+        &self,
+        context: &Context,
+        track: &Track,
+        cursor: &Cursor,
+        record: CachedRecord<'_>,
+    ) -> Option<GapRange> {
         let get_wait = |arrival: Timestamp| context.now.duration_since(arrival.max(cursor.changed_at));
         let exceeds_class_lag = |wait| {
             // Both are rounded down, and the record has yet to be transmitted.

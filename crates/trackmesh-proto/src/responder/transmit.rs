@@ -1,19 +1,25 @@
 //! Filling a batch with route changes and records, in the order that the scheduler selects (D11).
 
-use std::hint::black_box;
+use std::time::Duration;
 
-use super::cursor::{CursorState, QueueState};
+use smallvec::SmallVec;
+
+use super::cursor::CursorState;
 use super::scheduler::Class;
 use super::{Responder, TrackProvider};
 use crate::batch::Batch;
 use crate::budget::{Work, WorkBudget};
+use crate::cache::prefetch;
 use crate::context::Context;
-use crate::store::{PREFETCH_LENGTH, TrackStore};
+use crate::store::{EntryId, PREFETCH_LENGTH, TrackStore};
 
 /// A class, and a track within it, yields after about this many bytes.
 const QUANTUM_BYTES: usize = 16 * 1024;
 /// `OVERDUE` messages take at most a fifth of a batch.
 const OVERDUE_SHARE_DIVISOR: usize = 5;
+
+/// A session that waits for the CPU ranks its cursors from this lag. Each turn then carries many frames.
+const MAX_UNRANKED_LAG: Duration = Duration::from_millis(500);
 
 /// Whether a batch may have route changes (E9).
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -68,6 +74,8 @@ impl Responder {
         let is_parking = !self.uncovered_paths.is_empty();
         let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting() && !is_parking;
         let has_routes = |responder: &Self| may_write_routes && responder.has_route_changes();
+        self.scheduler.is_ranking = self.should_rank(context, provider.get_store());
+        let mut prefetched_counts = [0; 3];
         while batch.has_capacity()
             && let Some(class) =
                 self.scheduler.select_class(has_routes(self) && context.budget.has_capacity())
@@ -75,7 +83,9 @@ impl Responder {
             let start = batch.len();
             batch.with_limit(QUANTUM_BYTES, |batch| match class {
                 Class::Routes => self.write_routes(context, provider, batch),
-                _ => self.write_queue(context, provider, class, batch),
+                _ => {
+                    self.write_queue(context, provider, class, &mut prefetched_counts[class as usize], batch)
+                }
             });
             self.scheduler.charge_class(class, batch.len() - start);
             if class != Class::Routes && batch.len() == start && !context.budget.has_capacity() {
@@ -83,7 +93,7 @@ impl Responder {
             }
         }
         let has_records = self.has_queued_records();
-        self.send_buffer.set_open(batch.has_capacity() && !has_records && !is_parking);
+        self.is_drained = batch.has_capacity() && !has_records && !is_parking;
         if self.scheduler.select_class(self.has_route_changes()).is_none() {
             self.scheduler.reset_shares();
         } else if has_records {
@@ -93,47 +103,54 @@ impl Responder {
         has_records || has_routes(self) || !self.overdue_routes.is_empty()
     }
 
-    /// Serves the cursors of one class in round-robin order, or by rank.
+    /// Returns whether the link is the limit. Ranking costs CPU time for each turn and makes turns short, so it would
+    /// prolong a backlog whose cause is the CPU (`journal/pulled-records.md`).
+    #[inline]
+    fn should_rank(&self, context: &Context, store: &TrackStore) -> bool {
+        self.scheduler.has_lasting_backlog(context.now)
+            && (self.link_delay > 0
+                || !context.local_health.has_shortage_since(context.now.saturating_sub(MAX_UNRANKED_LAG))
+                || self.estimate_lag(context.now, store) >= MAX_UNRANKED_LAG)
+    }
+
+    /// Serves the cursors of one class in round-robin order, or by rank. The first `prefetched_count` cursors of its
+    /// queue are in the CPU cache.
     fn write_queue(
         &mut self,
         context: &mut Context,
         provider: &impl TrackProvider,
         class: Class,
+        prefetched_count: &mut usize,
         batch: &mut Batch<'_>,
     ) {
         let (store, mut should_sample_lag) = (provider.get_store(), class == Class::Live);
-        let mut prefetched = 0..0;
+        let is_round_robin = class != Class::Join
+            && !self.scheduler.is_ranking
+            && !self.scheduler.has_ranked_cursors()
+            && self.uncovered_paths.is_empty();
         while batch.has_capacity() {
-            self.scheduler.rank_cursors(context.now, |entry| &store[self.cursors[entry].track]);
+            if self.scheduler.is_ranking {
+                self.scheduler.rank_cursors(context.now, |entry| &store[self.cursors[entry].track]);
+            }
+            if *prefetched_count == 0 && store.exceeds_cpu_cache() {
+                *prefetched_count = self.prefetch_queue(store, class);
+            }
+            *prefetched_count = prefetched_count.saturating_sub(1);
             let Some(entry) = self.scheduler.pop(context.now, class) else { return };
-            if !self.uncovered_paths.is_empty() {
-                self.park_cursor_routes(context, store, entry);
-            }
-            if prefetched.next().is_none() && store.exceeds_cpu_cache() {
-                prefetched = 1..self.prefetch_queue(store, class);
-            }
             if std::mem::take(&mut should_sample_lag)
                 && let Some(record) = store[self.cursors[entry].track].log.get(self.cursors[entry].next_seq)
             {
                 context.statistics.lag.record(context.now.duration_since(record.get_arrival()));
             }
-            let max_bytes = self.scheduler.get_quantum(class);
             let start = batch.len();
-            let has_more =
-                batch.with_limit(max_bytes, |batch| self.write_cursor(context, provider, entry, batch));
-            let cursor = &mut self.cursors[entry];
-            if has_more {
-                let has_joined = class == Class::Join && cursor.state == CursorState::Live;
-                self.scheduler.requeue(
-                    context.now,
-                    if has_joined { Class::Backlog } else { class },
-                    entry,
-                    batch.len() - start,
-                    &store[cursor.track],
-                );
-            } else if std::mem::take(&mut cursor.queue_state) == QueueState::BeforeWithdrawal {
-                self.listings.insert_changed_track(cursor.track);
+            if is_round_robin
+                && self.scheduler.flags.is_steady(entry)
+                && self.write_steady_cursor(context, store, entry, batch)
+            {
+                self.finish_turn(entry);
+                continue;
             }
+            self.serve_cursor(context, provider, class, entry, batch);
             // The size of the batch bounds only the cursors that write to it.
             if batch.len() == start {
                 context.budget.spend(Work::Change, 1);
@@ -144,16 +161,59 @@ impl Responder {
         }
     }
 
-    /// Loads the next records of the first cursors in a queue into the CPU cache, and returns how many.
+    /// Writes one turn of a cursor that has been popped from the queue of `class`.
+    #[inline(never)]
+    fn serve_cursor(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        class: Class,
+        entry: EntryId,
+        batch: &mut Batch<'_>,
+    ) {
+        let store = provider.get_store();
+        if !self.uncovered_paths.is_empty() {
+            self.park_cursor_routes(context, store, entry);
+        }
+        let (max_bytes, start) = (self.scheduler.get_quantum(class), batch.len());
+        let has_more =
+            batch.with_limit(max_bytes, |batch| self.write_cursor(context, provider, entry, batch));
+        let is_steady = self.is_steady(entry);
+        self.scheduler.flags.set_steady(entry, is_steady);
+        if !has_more {
+            return self.finish_turn(entry);
+        }
+        let cursor = &self.cursors[entry];
+        let has_joined = class == Class::Join && cursor.state == CursorState::Live;
+        let class = if has_joined { Class::Backlog } else { class };
+        self.scheduler.requeue(context.now, class, entry, batch.len() - start, &store[cursor.track]);
+    }
+
+    /// Follows the turn of a cursor that must now wait for input.
+    #[inline]
+    fn finish_turn(&mut self, entry: EntryId) {
+        if self.scheduler.flags.mark_idle(entry) {
+            self.listings.insert_changed_track(self.cursors[entry].track);
+        }
+    }
+
+    /// Prefetches the next records of the first cursors in a queue, and returns how many. Each loop follows one pointer
+    /// for all of them, so that their cache misses overlap.
     fn prefetch_queue(&self, store: &TrackStore, class: Class) -> usize {
         let cursors =
             self.scheduler.iter_queue(class).take(PREFETCH_LENGTH).map(|entry| &self.cursors[entry]);
-        for track in cursors.clone().map(|cursor| &store[cursor.track]) {
-            black_box((track.known_end, track.log.get_last_write()));
+        let tracks = SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(
+            cursors.map(|cursor| (&store[cursor.track], cursor.next_seq)),
+        );
+        for (track, _) in &tracks {
+            prefetch(&track.join);
+            prefetch(&track.known_end);
+            track.log.prefetch_newest();
         }
-        for record in cursors.clone().filter_map(|cursor| store[cursor.track].log.get(cursor.next_seq)) {
-            record.prefetch_bytes();
-        }
-        cursors.count()
+        let records = SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(
+            tracks.iter().filter_map(|(track, next_seq)| track.log.get(*next_seq)),
+        );
+        records.iter().for_each(|record| record.prefetch_bytes());
+        tracks.len()
     }
 }

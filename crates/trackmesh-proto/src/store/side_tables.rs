@@ -43,16 +43,16 @@ pub(crate) trait TrackEntry {
 }
 
 /// The index of an entry in a [`TrackMap`], valid until that entry is removed.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) struct EntryId(NonZeroU32);
 
 impl EntryId {
-    fn from_index(index: usize) -> Self {
+    pub fn from_index(index: usize) -> Self {
         Self(NonZeroU32::MIN.saturating_add(index as u32))
     }
 
     #[inline]
-    fn index(self) -> usize {
+    pub fn index(self) -> usize {
         self.0.get() as usize - 1
     }
 }
@@ -106,9 +106,15 @@ impl<T: TrackEntry> TrackMap<T> {
 
     /// Removes some entry. Once this is called, nothing is inserted.
     pub fn pop(&mut self) -> Option<T> {
+        self.pop_entry().map(|(_, entry)| entry)
+    }
+
+    /// Like [`Self::pop`], but also returns the id that the entry had.
+    pub fn pop_entry(&mut self) -> Option<(EntryId, T)> {
         self.pop_index =
             (self.pop_index..self.entries.capacity()).find(|index| self.entries.contains(*index))?;
-        Some(self.remove(EntryId::from_index(self.pop_index)))
+        let id = EntryId::from_index(self.pop_index);
+        Some((id, self.remove(id)))
     }
 
     pub fn remove(&mut self, id: EntryId) -> T {

@@ -41,8 +41,8 @@ impl Forwarder {
             } else if let Some((scope, prefix)) = responder.pop_prefix() {
                 context.budget.spend(Work::Visit, 1);
                 self.remove_interest(context, ListingKey { prefix, slot, scope });
-            } else if let Some(id) = responder.pop_cursor() {
-                self.fan_out.unindex_cursor(slot, id);
+            } else if let Some((id, entry)) = responder.pop_cursor() {
+                self.fan_out.unindex_cursor(id, (slot, entry));
             } else {
                 self.expand_changes(context, router, slot);
                 if !self.client_demands.values().any(|demand| demand.has_changes(slot)) {

@@ -68,6 +68,12 @@ impl Forwarder {
         has_more
     }
 
+    /// Handles [`crate::timer::Timer::CursorExpiry`], which may outlive the session in `slot`.
+    pub fn expire_cursors(&mut self, context: &mut Context, slot: Slot) {
+        self.fan_out[slot].expire_cursors(context, &self.inbound_state.store);
+        self.handle_responder_events(context, slot);
+    }
+
     fn handle_responder_events(&mut self, context: &mut Context, slot: Slot) {
         let mut missing_records = Vec::new();
         while let Some(event) = self.fan_out[slot].poll_event() {
@@ -87,8 +93,11 @@ impl Forwarder {
                 ResponderEvent::PrefixRemoved { scope, prefix } => {
                     self.remove_interest(context, ListingKey { prefix, slot, scope })
                 }
-                ResponderEvent::CursorChanged { track, reader } => {
-                    self.fan_out.index_cursor(slot, track, reader)
+                ResponderEvent::CursorChanged { track, entry, is_active } => {
+                    self.fan_out.index_cursor(track, (slot, entry), is_active)
+                }
+                ResponderEvent::CursorRemoved { track, entry } => {
+                    self.fan_out.unindex_cursor(track, (slot, entry))
                 }
                 ResponderEvent::RecordsMissing(missing) => missing_records.push(missing),
                 ResponderEvent::RouteRefused { scope, path } => {

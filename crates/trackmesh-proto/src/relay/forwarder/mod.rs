@@ -56,7 +56,6 @@ pub(super) struct Forwarder {
     /// The withheld tracks whose announcement is about to follow, and which `SYNCED` must not precede (D14).
     awaited_lifts: BTreeSet<(crate::Path, TrackId)>,
     quotas: Quotas,
-    chunk_buffer: Vec<u8>,
     shared_claims: SharedClaims,
     pauses: Pauses,
     /// The tracks that had readers and only pending routes at their last sweep (D16).
@@ -125,7 +124,6 @@ impl Forwarder {
             lag_period: None,
             progress_times: HashMap::default(),
             samples: Samples::default(),
-            chunk_buffer: Vec::new(),
             assignments: BTreeMap::new(),
             inbound_state,
             fan_out,

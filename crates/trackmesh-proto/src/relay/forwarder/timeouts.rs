@@ -104,7 +104,6 @@ impl Forwarder {
         if self.inbound_state.awaits_tail(id) {
             self.events.push_back(ForwarderEvent::TailAwaited(id));
         }
-        self.fan_out.expire_cursors(context, id, &self.inbound_state.store[id]);
         self.inbound_state.store.expire_records(context, &self.fan_out, id);
         self.inbound_state.fan_in.update_suppliers(id, |requester, entry| {
             requester.expire_gaps(context, &self.fan_out, id);

@@ -25,7 +25,7 @@ impl Forwarder {
     #[inline]
     pub fn resolve_chunks(&self, slot: Slot, chunks: &mut [InboundChunk<'_>]) {
         let InboundState { store, fan_in, .. } = &self.inbound_state;
-        fan_in[slot].resolve_chunks(store, chunks, |id, stage| self.fan_out.prefetch_cursors(id, stage));
+        fan_in[slot].resolve_chunks(store, chunks, |id, stage| self.fan_out.prefetch_readers(id, stage));
     }
 
     /// Handles the leading `chunks` that continue their tracks' live streams, and returns their number.
@@ -34,7 +34,6 @@ impl Forwarder {
         let InboundState { store, fan_in, .. } = &self.inbound_state;
         let (count, is_publisher) =
             (fan_in[slot].append_chunks(context.now, store, chunks), fan_in.is_publisher(slot));
-        let mut chunks = chunks.iter();
         while let Some(append) = self.inbound_state.store.commit_append(context.now) {
             let InboundState { store, fan_in, .. } = &mut self.inbound_state;
             let (Append { id, slot, entry, .. }, requester) = (append, &mut fan_in[append.slot]);
@@ -53,13 +52,9 @@ impl Forwarder {
                 }
                 store.measure_published_rate(context.now, id);
             }
-            let chunk = chunks.next().unwrap();
             if self.fan_out.has_cursors(id) {
-                let mut records = NewRecords::default();
-                for (index, record) in chunk.chunk.iter_records().enumerate() {
-                    records.push(append.get_first_seq() + index as u64, &record, false);
-                }
-                records.encode_chunk(&store[id], Some(chunk.chunk.bytes), &mut self.chunk_buffer);
+                let mut records = NewRecords::from_totals(append.end_seq, append.totals);
+                records.has_new_rate = store[id].has_new_rate;
                 self.fan_out.handle_records(context, id, &records);
                 store.clear_new_rate(id);
             }
@@ -139,11 +134,7 @@ impl Forwarder {
             self.inbound_state.store.index_cached_groups(context, id);
         }
         if new_count > 0 && self.fan_out.has_cursors(id) {
-            records.encode_chunk(
-                &self.inbound_state.store[id],
-                (new_count == chunk.record_count).then_some(chunk.bytes),
-                &mut self.chunk_buffer,
-            );
+            records.has_new_rate = self.inbound_state.store[id].has_new_rate;
             self.fan_out.handle_records(context, id, &records);
             self.inbound_state.store.clear_new_rate(id);
         }

@@ -97,7 +97,7 @@ impl Confirmations {
             are_confirmed &= flush.backfill_tracks(&mut node.context, forwarder, slot)
                 && (is_standalone || silent_leaf.is_some() || flush.has_reached_neighbour(node))
                 && flush.check_cursors(node, forwarder, slot)
-                && flush.check_offsets(node, forwarder)
+                && flush.check_offsets(node)
                 && node.context.has_outbox_capacity(slot);
             if are_confirmed {
                 silent_leaf
@@ -213,16 +213,13 @@ impl Flush {
     }
 
     /// Returns whether those peers have read what they were sent.
-    fn check_offsets(&mut self, node: &mut Node, forwarder: &Forwarder) -> bool {
+    fn check_offsets(&mut self, node: &mut Node) -> bool {
         let mut offsets = std::mem::take(&mut self.offsets);
         offsets.retain(|id, offset| {
             let Some(slot) = node.find_slot(*id) else { return false };
             let session = &node.sessions[slot];
             if offset.is_none() {
-                *offset = Some(
-                    session.detector.count_sent_bytes()
-                        + forwarder.get_fan_out()[slot].count_buffered_bytes() as u64,
-                );
+                *offset = Some(session.detector.count_sent_bytes());
                 node.context.try_send_message(slot, SessionMessage::Ping);
             }
             self.awaits_session(&node.context, session)

@@ -1,0 +1,126 @@
+//! The cursors of each track. Insertion, activation and removal take constant time, whatever their number.
+
+use smallvec::SmallVec;
+
+use crate::cache::prefetch;
+use crate::collections::{compute_growth, reserve_tightly};
+use crate::requester::PrefetchStage;
+use crate::slot::{Slot, SlotTable};
+use crate::store::{EntryId, TrackColumn, TrackId};
+
+/// The position of a cursor that is not indexed.
+const NO_POSITION: u32 = u32::MAX;
+
+/// One session's cursor.
+pub(super) type Reader = (Slot, EntryId);
+
+#[derive(Debug, Default)]
+pub(super) struct ReaderIndex {
+    by_track: TrackColumn<ReaderList>,
+    /// For each session and [`EntryId`]: the cursor's index in its track's list.
+    positions: SlotTable<Vec<u32>>,
+}
+
+#[derive(Debug, Default)]
+struct ReaderList {
+    /// The active readers precede the others. Neither part is sorted.
+    readers: SmallVec<[Reader; 2]>,
+    active_count: u32,
+}
+
+impl ReaderIndex {
+    /// Frees the positions of `slot`, which has no cursor.
+    pub fn reset_session(&mut self, slot: Slot) {
+        self.positions.insert(slot, Vec::new());
+    }
+
+    #[inline]
+    pub fn get_all(&self, id: TrackId) -> &[Reader] {
+        &self.by_track[id].readers
+    }
+
+    #[inline]
+    pub fn get_active(&self, id: TrackId) -> &[Reader] {
+        let list = &self.by_track[id];
+        &list.readers[..list.active_count as usize]
+    }
+
+    /// Prefetches what [`Self::get_active`] reads, and then the start of its result.
+    #[inline]
+    pub fn prefetch(&self, id: TrackId, stage: PrefetchStage) {
+        match stage {
+            PrefetchStage::Entries => prefetch(&self.by_track[id]),
+            PrefetchStage::Targets => self.get_active(id).iter().step_by(8).take(4).for_each(prefetch),
+        }
+    }
+
+    /// Inserts `reader` if it is new, and moves it to the active or the inactive readers of track `id`.
+    pub fn set_active(&mut self, id: TrackId, reader @ (slot, entry): Reader, is_active: bool) {
+        let (list, positions) = (&mut self.by_track[id], &mut self.positions[slot]);
+        if entry.index() >= positions.len() {
+            reserve_tightly(positions, entry.index() + 1);
+            positions.resize(entry.index() + 1, NO_POSITION);
+        }
+        let position = &mut positions[entry.index()];
+        if *position == NO_POSITION {
+            *position = list.readers.len() as u32;
+            if list.readers.len() == list.readers.capacity() {
+                list.readers.reserve_exact(compute_growth(list.readers.len()));
+            }
+            list.readers.push(reader);
+        }
+        let position = *position;
+        if is_active != (position < list.active_count) {
+            let boundary = list.active_count - u32::from(!is_active);
+            list.active_count = boundary + u32::from(is_active);
+            self.swap_readers(id, position, boundary);
+        }
+    }
+
+    pub fn remove(&mut self, id: TrackId, reader @ (slot, entry): Reader) {
+        self.set_active(id, reader, false);
+        self.swap_readers(id, self.positions[slot][entry.index()], self.get_all(id).len() as u32 - 1);
+        self.positions[slot][entry.index()] = NO_POSITION;
+        let readers = &mut self.by_track[id].readers;
+        readers.pop();
+        if readers.capacity() > 4 * readers.len() {
+            readers.shrink_to_fit();
+        }
+    }
+
+    fn swap_readers(&mut self, id: TrackId, left: u32, right: u32) {
+        let readers = &mut self.by_track[id].readers;
+        readers.swap(left as usize, right as usize);
+        for position in [left, right] {
+            let (slot, entry) = readers[position as usize];
+            self.positions[slot][entry.index()] = position;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn lists_the_same_readers_as_a_map() {
+        let (mut index, mut expected) = (ReaderIndex::default(), BTreeMap::new());
+        let (id, mut rng) = (TrackId(3), fastrand::Rng::with_seed(1));
+        (0..20).for_each(|slot| index.reset_session(Slot(slot)));
+        for _ in 0..10_000 {
+            let slot = rng.u32(..20);
+            let (reader, is_active) = ((Slot(slot), EntryId::from_index(slot as usize % 3)), rng.bool());
+            if rng.bool() && expected.remove(&reader).is_some() {
+                index.remove(id, reader);
+            } else {
+                expected.insert(reader, is_active);
+                index.set_active(id, reader, is_active);
+            }
+            let active_count = index.get_active(id).len();
+            let actual = index.get_all(id).iter().zip(0..).map(|(reader, at)| (*reader, at < active_count));
+            assert_eq!((index.get_all(id).len(), &actual.collect()), (expected.len(), &expected));
+        }
+    }
+}
