@@ -8,6 +8,7 @@ use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
 use crate::local_health::LocalHealth;
 use crate::outbox::Outbox;
+use crate::recent_chunks::RecentChunks;
 use crate::session::LinkShares;
 use crate::slot::{Slot, SlotQueue};
 use crate::statistics::Statistics;
@@ -23,6 +24,7 @@ pub(crate) struct Context {
     pub timer_table: TimerTable,
     pub budget: WorkBudget,
     pub local_health: LocalHealth,
+    pub recent_chunks: RecentChunks,
     /// When the driver last ended a pause of its input, or [`Timestamp::MAX`] during one.
     pub input_resumed_at: Timestamp,
     /// Large collections that are being dropped.
@@ -47,6 +49,7 @@ impl Context {
             timer_table,
             budget,
             local_health,
+            recent_chunks: RecentChunks::default(),
             input_resumed_at: Timestamp::ZERO,
             garbage,
             urgent,

@@ -209,6 +209,12 @@ pub(crate) fn prefetch<T>(value: &T) {
     }
 }
 
+/// Like [`prefetch`], for all of `items`.
+#[inline(always)]
+pub(crate) fn prefetch_slice<T>(items: &[T]) {
+    prefetch_bytes(items.as_ptr().cast(), size_of_val(items));
+}
+
 #[inline(always)]
 fn prefetch_bytes(start: *const u8, byte_count: usize) {
     for line_index in 0..byte_count.div_ceil(CACHE_LINE_BYTES) {

@@ -11,7 +11,7 @@ mod tests;
 
 use std::sync::atomic::AtomicU32;
 
-pub(crate) use buffer::prefetch;
+pub(crate) use buffer::{prefetch, prefetch_slice};
 pub(crate) use group_index::GroupIndex;
 pub(crate) use log::{Log, Retention};
 #[allow(unused_imports, reason = "for the pull of live records")]

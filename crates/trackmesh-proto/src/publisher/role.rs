@@ -251,7 +251,7 @@ impl Publisher {
         let seq = self.tracks.append_record(context.now, id, record);
         let (track, mut records) = (&self.tracks.get_store()[id], NewRecords::default());
         records.push(seq, record, false);
-        records.has_new_rate = track.has_new_rate;
+        records.finish(context, track, track.log.get(seq).map(|record| record.get_run(1, 0).bytes));
         for PublisherSession { responder, .. } in self.sessions.values_mut() {
             if let Some(entry) = responder.find_cursor(id) {
                 responder.handle_records(context, entry, &records);

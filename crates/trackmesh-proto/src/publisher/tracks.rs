@@ -184,6 +184,7 @@ impl PublishedTracks {
     }
 
     pub fn advance_sweep(&mut self, context: &mut Context, sessions: &BTreeMap<Slot, PublisherSession>) {
+        context.recent_chunks.trim_memory(context.now);
         let mut step = self.store.advance_sweep(context);
         while let Some(id) = step.pop_track(&self.store) {
             let has_cursor = sessions.values().any(|session| session.responder.find_cursor(id).is_some());

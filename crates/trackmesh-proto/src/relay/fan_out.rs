@@ -96,6 +96,12 @@ impl FanOut {
         !self.readers.get_all(id).is_empty()
     }
 
+    /// Returns false if no cursor needs the records of track `id`.
+    #[inline]
+    pub fn has_readers(&self, id: TrackId) -> bool {
+        !self.readers.get_active(id).is_empty()
+    }
+
     /// Iterates over all the cursors of a track.
     pub fn iter_cursors(&self, id: TrackId) -> impl Iterator<Item = &Cursor> {
         iter_open(self.readers.get_all(id), &self.is_open).map(|(slot, entry)| &self.responders[slot][entry])

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::cache::prefetch;
+use crate::cache::{prefetch, prefetch_slice};
 use crate::collections::{compute_growth, reserve_tightly};
 use crate::requester::PrefetchStage;
 use crate::slot::{Slot, SlotTable};
@@ -10,6 +10,8 @@ use crate::store::{EntryId, TrackColumn, TrackId};
 
 /// The position of a cursor that is not indexed.
 const NO_POSITION: u32 = u32::MAX;
+/// The processor prefetches the rest of a longer list by itself.
+const PREFETCHED_READER_COUNT: usize = 24;
 
 /// One session's cursor.
 pub(super) type Reader = (Slot, EntryId);
@@ -50,7 +52,10 @@ impl ReaderIndex {
     pub fn prefetch(&self, id: TrackId, stage: PrefetchStage) {
         match stage {
             PrefetchStage::Entries => prefetch(&self.by_track[id]),
-            PrefetchStage::Targets => self.get_active(id).iter().step_by(8).take(4).for_each(prefetch),
+            PrefetchStage::Targets => {
+                let readers = self.get_active(id);
+                prefetch_slice(&readers[..readers.len().min(PREFETCHED_READER_COUNT)])
+            }
         }
     }
 

@@ -81,14 +81,14 @@ impl Cursor {
         track.log.find_first_written(since) <= Some(self.next_seq)
     }
 
-    /// Returns the `queue_delay` of a chunk, if the next live record arrived at `arrival`.
+    /// Returns the `queue_delay` of a chunk, if the next live record arrived at `arrival` with `upstream_delay`.
     #[inline]
-    pub(super) fn get_queue_delay(&self, now: Timestamp, track: &Track, arrival: Timestamp) -> u8 {
+    pub(super) fn get_queue_delay(&self, now: Timestamp, upstream_delay: u8, arrival: Timestamp) -> u8 {
         let since = arrival.max(self.changed_at);
         if now < since + Chunk::DELAY_UNIT {
-            return track.queue_delay;
+            return upstream_delay;
         }
-        track.queue_delay.saturating_add(Chunk::encode_delay(now.duration_since(since)))
+        upstream_delay.saturating_add(Chunk::encode_delay(now.duration_since(since)))
     }
 
     /// Returns the class of records that have become available, by a repair if `is_repair`.

@@ -4,12 +4,15 @@ use smallvec::SmallVec;
 
 use crate::store::EntryId;
 
-/// The cursor is in one of the scheduler's queues. Otherwise it has sent all that the store has for it.
+/// The cursor is in one of the scheduler's queues of cursors.
 const QUEUED: u8 = 1;
-/// It is queued, and a withdrawal waits for its records.
+/// A withdrawal waits for its records.
 const BEFORE_WITHDRAWAL: u8 = 2;
 /// [`super::Responder::is_steady`] holds. It may also hold without this flag.
 const STEADY: u8 = 4;
+/// The remaining bits count the cursor's entries in the scheduler's queue of chunks.
+const ONE_CHUNK: u8 = 8;
+const CHUNK_COUNT_MASK: u8 = !(ONE_CHUNK - 1);
 
 #[derive(Debug, Default)]
 pub(super) struct CursorFlags(SmallVec<[u8; 16]>);
@@ -23,9 +26,10 @@ impl CursorFlags {
         self.0[entry.index()] = 0;
     }
 
+    /// Returns false if the cursor has sent all that the store has for it.
     #[inline]
     pub fn is_queued(&self, entry: EntryId) -> bool {
-        self.0[entry.index()] & QUEUED != 0
+        self.0[entry.index()] & (QUEUED | CHUNK_COUNT_MASK) != 0
     }
 
     #[inline]
@@ -39,7 +43,7 @@ impl CursorFlags {
         *flags = (*flags & !STEADY) | (STEADY * u8::from(is_steady));
     }
 
-    /// Returns whether the cursor was idle.
+    /// Returns whether the cursor was in no queue of cursors.
     #[inline]
     pub fn mark_queued(&mut self, entry: EntryId) -> bool {
         let flags = &mut self.0[entry.index()];
@@ -51,10 +55,36 @@ impl CursorFlags {
         self.0[entry.index()] |= BEFORE_WITHDRAWAL;
     }
 
-    /// Returns whether a withdrawal has waited for the cursor.
+    /// Counts a queued chunk, unless the cursor itself is queued or its count is at the limit.
     #[inline]
-    pub fn mark_idle(&mut self, entry: EntryId) -> bool {
+    pub fn try_add_chunk(&mut self, entry: EntryId) -> bool {
         let flags = &mut self.0[entry.index()];
-        std::mem::replace(flags, *flags & STEADY) & BEFORE_WITHDRAWAL != 0
+        let is_added = *flags & QUEUED == 0 && *flags < CHUNK_COUNT_MASK;
+        *flags += ONE_CHUNK * u8::from(is_added);
+        is_added
+    }
+
+    /// Follows the turn of a chunk. Returns whether a withdrawal has waited for it, and may now follow.
+    #[inline]
+    pub fn remove_chunk(&mut self, entry: EntryId) -> bool {
+        self.0[entry.index()] -= ONE_CHUNK;
+        self.take_withdrawal(entry)
+    }
+
+    /// Like [`Self::remove_chunk`], for the last turn of a cursor.
+    #[inline]
+    pub fn clear_queued(&mut self, entry: EntryId) -> bool {
+        self.0[entry.index()] &= !QUEUED;
+        self.take_withdrawal(entry)
+    }
+
+    #[inline]
+    fn take_withdrawal(&mut self, entry: EntryId) -> bool {
+        let flags = &mut self.0[entry.index()];
+        let is_due = *flags & !STEADY == BEFORE_WITHDRAWAL;
+        if is_due {
+            *flags &= STEADY;
+        }
+        is_due
     }
 }

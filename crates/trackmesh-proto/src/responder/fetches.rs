@@ -173,7 +173,7 @@ impl Responder {
                 }
                 let live_record = track.log.get(cursor.next_seq).filter(|_| cursor.routes.has_live_stream());
                 let arrival = live_record.map_or(context.now, |record| record.get_arrival());
-                let queue_delay = cursor.get_queue_delay(context.now, track, arrival);
+                let queue_delay = cursor.get_queue_delay(context.now, track.queue_delay, arrival);
                 batch.write_message(TrackMessage::Repair { fetch_id, alias: track.alias, seqs });
                 count_run(
                     &run,

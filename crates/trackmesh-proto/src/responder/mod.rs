@@ -14,6 +14,7 @@ mod expiry;
 mod fetches;
 mod held_fetches;
 mod listings;
+mod live_chunks;
 mod new_records;
 mod overdue;
 mod pauses;

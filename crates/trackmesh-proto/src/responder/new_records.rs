@@ -1,12 +1,14 @@
-//! Queueing the cursors of a track that has new records. Each session reads them from the store at its next flush.
+//! Queueing the cursors of a track that has new records. Each session reads them at its next flush.
 
 use super::Responder;
 use super::cursor::CursorState;
 use super::scheduler::Class;
 use crate::Seq;
+use crate::cache::RecordRun;
 use crate::context::Context;
 use crate::limits::MAX_BATCH_BYTES;
-use crate::store::EntryId;
+use crate::recent_chunks::{ChunkId, RecentChunk};
+use crate::store::{EntryId, Track};
 use crate::wire::{Record, RecordKind, RecordTotals};
 
 /// A summary of the records of one track that have just been stored.
@@ -14,12 +16,15 @@ use crate::wire::{Record, RecordKind, RecordTotals};
 pub(crate) struct NewRecords {
     /// One more than the highest `seq`.
     pub end: Seq,
+    pub record_count: u64,
     pub frame_count: u64,
     pub payload_bytes: u64,
     pub has_group_start: bool,
     pub is_repair: bool,
-    /// See [`crate::store::Track::has_new_rate`].
+    /// See [`Track::has_new_rate`].
     pub has_new_rate: bool,
+    /// Their copy in [`Context::recent_chunks`].
+    pub chunk: Option<ChunkId>,
 }
 
 impl NewRecords {
@@ -28,6 +33,7 @@ impl NewRecords {
     pub fn from_totals(end: Seq, totals: RecordTotals) -> Self {
         Self {
             end,
+            record_count: totals.record_count.into(),
             frame_count: totals.frame_count.into(),
             payload_bytes: totals.payload_bytes.into(),
             has_group_start: totals.has_group_start,
@@ -40,8 +46,25 @@ impl NewRecords {
         self.end = self.end.max(seq + 1);
         self.has_group_start |= matches!(record.kind, RecordKind::GroupStart { .. });
         self.is_repair |= is_repair;
+        self.record_count += 1;
         self.frame_count += u64::from(record.completes_frame());
         self.payload_bytes += record.payload.len() as u64;
+    }
+
+    /// Follows the last `push`. `encoded_records` are all of them, if all were new.
+    #[inline]
+    pub fn finish(&mut self, context: &mut Context, track: &Track, encoded_records: Option<&[u8]>) {
+        self.has_new_rate = track.has_new_rate;
+        let Self { record_count, frame_count, payload_bytes, .. } = *self;
+        self.chunk = encoded_records.filter(|_| !self.is_repair).and_then(|bytes| {
+            context.recent_chunks.push(&RecentChunk {
+                alias: track.alias,
+                first_seq: Seq(self.end.0 - record_count),
+                arrival: context.now,
+                queue_delay: track.queue_delay,
+                run: RecordRun { bytes, record_count, frame_count, payload_bytes },
+            })
+        });
     }
 }
 
@@ -51,7 +74,8 @@ impl Responder {
     pub fn handle_records(&mut self, context: &mut Context, entry: EntryId, records: &NewRecords) {
         if self.scheduler.flags.is_steady(entry) && !(records.is_repair || records.has_new_rate) {
             self.scheduler.backlog_trend.add_arrival(records.payload_bytes + records.frame_count);
-            self.queue_records(context, entry, Class::Live, records);
+            self.scheduler.push_live(entry, records.chunk);
+            self.schedule_flush(context, Class::Live, records);
         } else {
             self.examine_records(context, entry, records);
         }
@@ -67,13 +91,14 @@ impl Responder {
             if !records.is_repair && cursor.state != CursorState::Paused {
                 self.scheduler.backlog_trend.add_arrival(records.payload_bytes + records.frame_count);
             }
-            self.queue_records(context, entry, cursor.get_send_class(records.is_repair), records);
+            let class = cursor.get_send_class(records.is_repair);
+            self.scheduler.push(class, entry);
+            self.schedule_flush(context, class, records);
         }
     }
 
     #[inline]
-    fn queue_records(&mut self, context: &mut Context, entry: EntryId, class: Class, records: &NewRecords) {
-        self.scheduler.push(class, entry);
+    fn schedule_flush(&mut self, context: &mut Context, class: Class, records: &NewRecords) {
         let waiting_bytes =
             self.scheduler.add_waiting_record(records.payload_bytes as usize, records.has_group_start);
         if class == Class::Live && waiting_bytes < MAX_BATCH_BYTES {

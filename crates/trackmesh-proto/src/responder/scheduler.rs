@@ -1,6 +1,7 @@
 //! How one session's bandwidth is shared between routes, joins, live records and backlog (D11).
 
 use crate::budget::SLICE_LENGTH;
+use crate::recent_chunks::ChunkId;
 use crate::store::Track;
 use crate::{Rate, Timestamp};
 use std::cmp::Reverse;
@@ -32,6 +33,8 @@ const IDLE_TRACK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Such a track has the weight of one that publishes its whole cache in this time.
 const IDLE_TRACK_DRAIN_SECONDS: u64 = 5;
 
+/// Bounds the queue of chunks at 192 KiB. Further records queue their cursors.
+const MAX_QUEUED_CHUNKS: usize = 16 * 1024;
 const RETAINED_QUEUE_LENGTH: usize = 1024;
 
 /// A kind of output that competes for a saturated session.
@@ -86,6 +89,8 @@ struct StarvationScan {
 pub(super) struct Scheduler {
     /// One for each class of records.
     queues: [VecDeque<EntryId>; 3],
+    /// The new records of steady cursors, in order of arrival. They belong to [`Class::Live`], and precede its cursors.
+    pub chunks: VecDeque<(EntryId, ChunkId)>,
     pub flags: CursorFlags,
     /// Whether newly queued live and backlog cursors are ranked. Otherwise they are served in round-robin order.
     pub is_ranking: bool,
@@ -119,6 +124,21 @@ impl Scheduler {
     pub fn push(&mut self, class: Class, entry: EntryId) {
         if self.flags.mark_queued(entry) {
             self.queues[class as usize].push_back(entry);
+        }
+    }
+
+    /// Queues new records of a steady cursor.
+    #[inline]
+    pub fn push_live(&mut self, entry: EntryId, chunk: Option<ChunkId>) {
+        match chunk {
+            Some(chunk)
+                if !self.is_ranking
+                    && self.chunks.len() < MAX_QUEUED_CHUNKS
+                    && self.flags.try_add_chunk(entry) =>
+            {
+                self.chunks.push_back((entry, chunk))
+            }
+            _ => self.push(Class::Live, entry),
         }
     }
 
@@ -250,6 +270,7 @@ impl Scheduler {
     /// Iterates over the first `length` cursors of each queue, and of those that are ranked.
     pub fn iter_oldest(&self, length: usize) -> impl Iterator<Item = EntryId> {
         let queued = self.queues.iter().flat_map(move |queue| queue.iter().take(length).copied());
+        let queued = queued.chain(self.chunks.iter().take(length).map(|(entry, _)| *entry));
         queued.chain(self.by_ticket.values().take(length).map(|(_, entry)| *entry))
     }
 
@@ -270,11 +291,17 @@ impl Scheduler {
         self.waiting_bytes < PACKET_BYTES && !self.has_group_start
     }
 
+    #[inline]
+    pub fn has_queued_cursors(&self) -> bool {
+        self.has_ranked_cursors() || self.queues.iter().any(|queue| !queue.is_empty())
+    }
+
     /// Returns the class with output that is furthest behind its share.
     #[inline]
     pub fn select_class(&self, has_routes: bool) -> Option<Class> {
         let runnable = Class::ALL.into_iter().filter(|class| match class {
             Class::Routes => has_routes,
+            Class::Live if !self.chunks.is_empty() => true,
             Class::Live | Class::Backlog if !self.by_rank.is_empty() => true,
             _ => !self.queues[*class as usize].is_empty(),
         });
@@ -298,11 +325,15 @@ impl Scheduler {
         for queue in self.queues.iter_mut().filter(|queue| queue.is_empty()) {
             queue.shrink_to(RETAINED_QUEUE_LENGTH);
         }
+        if self.chunks.is_empty() {
+            self.chunks.shrink_to(RETAINED_QUEUE_LENGTH);
+        }
     }
 
     /// Records that the session has nothing to send.
     pub fn reset_shares(&mut self) {
         self.backlog_trend.clear();
+        self.is_ranking = false;
         (self.virtual_times, self.waiting_bytes, self.has_group_start, self.saturated_at) =
             Default::default();
     }

@@ -1,5 +1,7 @@
 //! Copying the live stream of one track from the store to the batch, or skipping part of it (D1, D2, D11).
 
+use std::time::Duration;
+
 use super::cursor::{AnnouncedExtent, CursorState, RepairWait};
 use super::{Cursor, MissingRecords, Responder, ResponderEvent, TrackProvider};
 use crate::batch::Batch;
@@ -7,32 +9,12 @@ use crate::cache::{CachedRecord, RecordRun};
 use crate::context::Context;
 use crate::interest::DirectionState;
 use crate::statistics::{Counter, Statistics};
-use crate::store::{EntryId, Eviction, Track, TrackStore};
+use crate::store::{EntryId, Eviction, Track};
 use crate::wire::Chunk;
 use crate::wire::{GapRange, RecordKind, SessionMessage, TrackMessage};
 use crate::{FetchId, GapReason, Seq, Timestamp};
 
 impl Responder {
-    /// Writes the next chunk of a steady cursor, unless it is missing or late. Returns whether that was the last.
-    #[inline]
-    pub(super) fn write_steady_cursor(
-        &mut self,
-        context: &mut Context,
-        store: &TrackStore,
-        entry: EntryId,
-        batch: &mut Batch<'_>,
-    ) -> bool {
-        debug_assert!(self.is_steady(entry));
-        let cursor = &self.cursors[entry];
-        let track = &store[cursor.track];
-        let Some(record) = track.log.get(cursor.next_seq) else { return false };
-        if self.skip_late_groups(context, track, cursor, record).is_some() {
-            return false;
-        }
-        self.write_run(context, track, entry, record, batch);
-        self.cursors[entry].next_seq >= track.known_end
-    }
-
     /// Writes a cursor's live records, and its repairs.
     /// Returns false once it must wait for input.
     #[inline]
@@ -208,7 +190,7 @@ impl Responder {
     ) -> u64 {
         let (run, cursor) =
             (first_record.get_run(u64::MAX, batch.count_free_bytes()), &mut self.cursors[entry]);
-        let queue_delay = cursor.get_queue_delay(context.now, track, first_record.get_arrival());
+        let queue_delay = cursor.get_queue_delay(context.now, track.queue_delay, first_record.get_arrival());
         let chunk_bytes = batch.write_chunk(&run.to_chunk(track.alias, queue_delay));
         count_run(&run, chunk_bytes, &mut self.state, &mut context.statistics);
         cursor.next_seq += run.record_count;
@@ -226,6 +208,19 @@ impl Responder {
             last_group: join.group,
             reason: GapReason::GroupTooLarge,
         })
+    }
+
+    /// Returns false if [`Self::skip_late_groups`] keeps a record that has waited for `wait`.
+    #[inline]
+    pub(super) fn may_be_late(&self, cursor: &Cursor, upstream_delay: u8, wait: Duration) -> bool {
+        wait >= self.policy.max_lag || self.exceeds_class_lag(cursor, upstream_delay, wait)
+    }
+
+    #[inline]
+    fn exceeds_class_lag(&self, cursor: &Cursor, upstream_delay: u8, wait: Duration) -> bool {
+        // Both are rounded down, and the record has yet to be transmitted.
+        let other_delays = upstream_delay.saturating_add(self.link_delay).saturating_add(3);
+        wait >= Chunk::DELAY_UNIT && wait + Chunk::decode_delay(other_delays) >= cursor.routes.get_max_lag()
     }
 
     /// Returns the gap up to a recent group, if `record` is late by `max_lag` (D11).
@@ -251,12 +246,7 @@ impl Responder {
         record: CachedRecord<'_>,
     ) -> Option<GapRange> {
         let get_wait = |arrival: Timestamp| context.now.duration_since(arrival.max(cursor.changed_at));
-        let exceeds_class_lag = |wait| {
-            // Both are rounded down, and the record has yet to be transmitted.
-            let other_delays =
-                Chunk::decode_delay(track.queue_delay.saturating_add(self.link_delay).saturating_add(3));
-            wait >= Chunk::DELAY_UNIT && wait + other_delays >= cursor.routes.get_max_lag()
-        };
+        let exceeds_class_lag = |wait| self.exceeds_class_lag(cursor, track.queue_delay, wait);
         let wait = get_wait(record.get_arrival());
         // A group in progress is finished first, unless the next one is late too.
         let is_late = (record.is_boundary() && wait >= self.policy.max_lag)

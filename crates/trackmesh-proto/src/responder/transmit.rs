@@ -33,9 +33,10 @@ impl Responder {
         self.scheduler.may_skip_flush()
     }
 
+    /// Returns whether records wait, other than small ones for the next flush of a session that keeps up.
     #[inline]
     pub fn has_queued_records(&self) -> bool {
-        self.scheduler.select_class(false).is_some()
+        self.scheduler.has_queued_cursors() || !(self.is_drained || self.scheduler.chunks.is_empty())
     }
 
     /// Writes records and route changes. Returns whether some are left for another call.
@@ -75,6 +76,12 @@ impl Responder {
         let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting() && !is_parking;
         let has_routes = |responder: &Self| may_write_routes && responder.has_route_changes();
         self.scheduler.is_ranking = self.should_rank(context, provider.get_store());
+        if self.scheduler.is_ranking || is_parking {
+            self.queue_chunk_cursors();
+        } else if self.is_drained {
+            // These records precede the route changes that have arrived after them.
+            self.write_chunks(context, batch);
+        }
         let mut prefetched_counts = [0; 3];
         while batch.has_capacity()
             && let Some(class) =
@@ -92,7 +99,7 @@ impl Responder {
                 break;
             }
         }
-        let has_records = self.has_queued_records();
+        let has_records = self.scheduler.select_class(false).is_some();
         self.is_drained = batch.has_capacity() && !has_records && !is_parking;
         if self.scheduler.select_class(self.has_route_changes()).is_none() {
             self.scheduler.reset_shares();
@@ -123,11 +130,10 @@ impl Responder {
         prefetched_count: &mut usize,
         batch: &mut Batch<'_>,
     ) {
+        if class == Class::Live {
+            self.write_chunks(context, batch);
+        }
         let (store, mut should_sample_lag) = (provider.get_store(), class == Class::Live);
-        let is_round_robin = class != Class::Join
-            && !self.scheduler.is_ranking
-            && !self.scheduler.has_ranked_cursors()
-            && self.uncovered_paths.is_empty();
         while batch.has_capacity() {
             if self.scheduler.is_ranking {
                 self.scheduler.rank_cursors(context.now, |entry| &store[self.cursors[entry].track]);
@@ -143,13 +149,6 @@ impl Responder {
                 context.statistics.lag.record(context.now.duration_since(record.get_arrival()));
             }
             let start = batch.len();
-            if is_round_robin
-                && self.scheduler.flags.is_steady(entry)
-                && self.write_steady_cursor(context, store, entry, batch)
-            {
-                self.finish_turn(entry);
-                continue;
-            }
             self.serve_cursor(context, provider, class, entry, batch);
             // The size of the batch bounds only the cursors that write to it.
             if batch.len() == start {
@@ -192,7 +191,7 @@ impl Responder {
     /// Follows the turn of a cursor that must now wait for input.
     #[inline]
     fn finish_turn(&mut self, entry: EntryId) {
-        if self.scheduler.flags.mark_idle(entry) {
+        if self.scheduler.flags.clear_queued(entry) {
             self.listings.insert_changed_track(self.cursors[entry].track);
         }
     }
@@ -200,8 +199,9 @@ impl Responder {
     /// Prefetches the next records of the first cursors in a queue, and returns how many. Each loop follows one pointer
     /// for all of them, so that their cache misses overlap.
     fn prefetch_queue(&self, store: &TrackStore, class: Class) -> usize {
-        let cursors =
-            self.scheduler.iter_queue(class).take(PREFETCH_LENGTH).map(|entry| &self.cursors[entry]);
+        let entries = self.scheduler.iter_queue(class).take(PREFETCH_LENGTH);
+        entries.clone().for_each(|entry| self.cursors.prefetch(entry));
+        let cursors = entries.map(|entry| &self.cursors[entry]);
         let tracks = SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(
             cursors.map(|cursor| (&store[cursor.track], cursor.next_seq)),
         );

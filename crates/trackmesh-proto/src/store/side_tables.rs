@@ -4,10 +4,9 @@ use std::hash::BuildHasher;
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
-use slab::Slab;
-
 use super::TrackId;
-use crate::collections::{ShardedTable, compute_growth, reserve_tightly};
+use crate::cache::prefetch;
+use crate::collections::{ShardedTable, reserve_tightly};
 
 /// A value for every track.
 #[derive(Debug, Default)]
@@ -60,27 +59,53 @@ impl EntryId {
 /// A value for some tracks. The per-record path reaches one by its [`EntryId`], without hashing.
 #[derive(Debug)]
 pub(crate) struct TrackMap<T> {
-    entries: Slab<T>,
+    entries: Entries<T>,
+    /// The head of the list of vacant entries.
+    first_vacant: Option<EntryId>,
+    length: usize,
     ids: ShardedTable<EntryId>,
     hasher: foldhash::fast::RandomState,
     /// Where [`TrackMap::pop`] continues.
     pop_index: usize,
 }
 
+/// Unlike `slab::Slab`, it gives the address of an entry without loading it.
+#[derive(Debug)]
+struct Entries<T>(Vec<Entry<T>>);
+
+#[derive(Debug)]
+enum Entry<T> {
+    Occupied(T),
+    Vacant { next: Option<EntryId> },
+}
+
+impl<T> Entries<T> {
+    #[inline]
+    fn get(&self, id: EntryId) -> &T {
+        match &self.0[id.index()] {
+            Entry::Occupied(value) => value,
+            Entry::Vacant { .. } => unreachable!("entry {id:?} has been removed"),
+        }
+    }
+}
+
 impl<T> Default for TrackMap<T> {
     fn default() -> Self {
-        let (entries, ids, hasher, pop_index) = Default::default();
-        Self { entries, ids, hasher, pop_index }
+        let (first_vacant, length, ids, hasher, pop_index) = Default::default();
+        Self { entries: Entries(Vec::new()), first_vacant, length, ids, hasher, pop_index }
     }
 }
 
 impl<T: TrackEntry> TrackMap<T> {
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.length
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.entries.iter().map(|(_, entry)| entry)
+        self.entries.0.iter().filter_map(|entry| match entry {
+            Entry::Occupied(value) => Some(value),
+            Entry::Vacant { .. } => None,
+        })
     }
 
     #[inline]
@@ -93,37 +118,52 @@ impl<T: TrackEntry> TrackMap<T> {
         self.find(track).map(|id| &self[id])
     }
 
+    #[inline]
+    pub fn prefetch(&self, id: EntryId) {
+        prefetch(&self.entries.0[id.index()]);
+    }
+
     /// Inserts the entry of a track that has none.
-    pub fn insert(&mut self, entry: T) -> EntryId {
-        if self.entries.len() == self.entries.capacity() {
-            self.entries.reserve_exact(compute_growth(self.entries.len()));
-        }
-        let id = EntryId::from_index(self.entries.insert(entry));
-        let compute_hash = |id: &EntryId| self.hasher.hash_one(self.entries[id.index()].get_track());
-        self.ids.insert(id, compute_hash);
+    pub fn insert(&mut self, value: T) -> EntryId {
+        let entries = &mut self.entries.0;
+        let id = self.first_vacant.unwrap_or_else(|| {
+            reserve_tightly(entries, entries.len() + 1);
+            entries.push(Entry::Vacant { next: None });
+            EntryId::from_index(entries.len() - 1)
+        });
+        let Entry::Vacant { next } = std::mem::replace(&mut entries[id.index()], Entry::Occupied(value))
+        else {
+            unreachable!("`first_vacant` is the occupied entry {id:?}")
+        };
+        (self.first_vacant, self.length) = (next, self.length + 1);
+        self.ids.insert(id, |id| self.hasher.hash_one(self.entries.get(*id).get_track()));
         id
     }
 
     /// Removes some entry. Once this is called, nothing is inserted.
     pub fn pop(&mut self) -> Option<T> {
-        self.pop_entry().map(|(_, entry)| entry)
+        self.pop_entry().map(|(_, value)| value)
     }
 
     /// Like [`Self::pop`], but also returns the id that the entry had.
     pub fn pop_entry(&mut self) -> Option<(EntryId, T)> {
-        self.pop_index =
-            (self.pop_index..self.entries.capacity()).find(|index| self.entries.contains(*index))?;
+        self.pop_index = (self.pop_index..self.entries.0.len())
+            .find(|index| matches!(self.entries.0[*index], Entry::Occupied(_)))?;
         let id = EntryId::from_index(self.pop_index);
         Some((id, self.remove(id)))
     }
 
     pub fn remove(&mut self, id: EntryId) -> T {
-        let entry = self.entries.remove(id.index());
-        self.ids.remove(self.hasher.hash_one(entry.get_track()), |other| *other == id);
-        if self.entries.is_empty() {
+        let vacant = Entry::Vacant { next: self.first_vacant.replace(id) };
+        let Entry::Occupied(value) = std::mem::replace(&mut self.entries.0[id.index()], vacant) else {
+            unreachable!("entry {id:?} has been removed")
+        };
+        self.ids.remove(self.hasher.hash_one(value.get_track()), |other| *other == id);
+        self.length -= 1;
+        if self.length == 0 {
             *self = Self::default();
         }
-        entry
+        value
     }
 }
 
@@ -132,13 +172,16 @@ impl<T> Index<EntryId> for TrackMap<T> {
 
     #[inline]
     fn index(&self, id: EntryId) -> &T {
-        &self.entries[id.index()]
+        self.entries.get(id)
     }
 }
 
 impl<T> IndexMut<EntryId> for TrackMap<T> {
     #[inline]
     fn index_mut(&mut self, id: EntryId) -> &mut T {
-        &mut self.entries[id.index()]
+        match &mut self.entries.0[id.index()] {
+            Entry::Occupied(value) => value,
+            Entry::Vacant { .. } => unreachable!("entry {id:?} has been removed"),
+        }
     }
 }

@@ -34,6 +34,7 @@ impl Forwarder {
         let InboundState { store, fan_in, .. } = &self.inbound_state;
         let (count, is_publisher) =
             (fan_in[slot].append_chunks(context.now, store, chunks), fan_in.is_publisher(slot));
+        let mut chunks = chunks.iter();
         while let Some(append) = self.inbound_state.store.commit_append(context.now) {
             let InboundState { store, fan_in, .. } = &mut self.inbound_state;
             let (Append { id, slot, entry, .. }, requester) = (append, &mut fan_in[append.slot]);
@@ -52,18 +53,35 @@ impl Forwarder {
                 }
                 store.measure_published_rate(context.now, id);
             }
-            if self.fan_out.has_cursors(id) {
-                let mut records = NewRecords::from_totals(append.end_seq, append.totals);
-                records.has_new_rate = store[id].has_new_rate;
-                self.fan_out.handle_records(context, id, &records);
-                store.clear_new_rate(id);
-            }
+            let encoded_records = chunks.next().map(|inbound| inbound.chunk.bytes);
+            self.offer_records(
+                context,
+                id,
+                NewRecords::from_totals(append.end_seq, append.totals),
+                encoded_records,
+            );
             if is_publisher {
                 self.observe_published_records(context, slot, id);
             }
             self.update_pauses(context, id);
         }
         count
+    }
+
+    /// Passes new `records` of track `id` to its readers. See [`NewRecords::finish`].
+    #[inline]
+    fn offer_records(
+        &mut self,
+        context: &mut Context,
+        id: TrackId,
+        mut records: NewRecords,
+        encoded_records: Option<&[u8]>,
+    ) {
+        if self.fan_out.has_readers(id) {
+            records.finish(context, &self.inbound_state.store[id], encoded_records);
+            self.fan_out.handle_records(context, id, &records);
+            self.inbound_state.store.clear_new_rate(id);
+        }
     }
 
     #[inline]
@@ -133,10 +151,13 @@ impl Forwarder {
         } else if has_ended {
             self.inbound_state.store.index_cached_groups(context, id);
         }
-        if new_count > 0 && self.fan_out.has_cursors(id) {
-            records.has_new_rate = self.inbound_state.store[id].has_new_rate;
-            self.fan_out.handle_records(context, id, &records);
-            self.inbound_state.store.clear_new_rate(id);
+        if new_count > 0 {
+            self.offer_records(
+                context,
+                id,
+                records,
+                (new_count == chunk.record_count).then_some(chunk.bytes),
+            );
         }
         // The repairs of a track that a split has just moved delay its live records.
         if is_publisher && (has_live_record || self.inbound_state.stall_detector.is_split(slot)) {
