@@ -103,11 +103,12 @@ fn scenario_silent_switch_713307_passes() {
     run_failing_scenarios(vec![load_failing_scenario("silent-switch-713307")]);
 }
 
-// Bug 256 is open.
+// Bug 256 is open. It shows with about one schedule of 60.
 #[test]
 #[should_panic(expected = "the scenario of an open bug fails")]
 fn scenario_late_join_731927_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("late-join-731927")]);
+    let scenario = load_failing_scenario("late-join-731927");
+    run_failing_scenarios(Vec::from_iter((0..300).map(|seed| Scenario { seed, ..scenario.clone() })));
 }
 
 // Bug 633 is open.
