@@ -59,6 +59,9 @@ pub(crate) struct LastRecord {
     /// Whether that record ended its track. Relays before 0.5.0 omit it.
     #[serde(default)]
     pub is_ended: bool,
+    /// Whether the relay is an edge that has not asked for the path's origins, and may not know them.
+    #[serde(default)]
+    pub is_outside_filter: bool,
 }
 
 /// The query of the endpoints that concern one track.
@@ -223,6 +226,7 @@ async fn get_last_record(State(relay): RelayState, Query(query): Query<PathQuery
             lost_origin: core.find_lost_origin(now, &query.path),
             is_denied: core.is_denied(&query.path),
             is_ended: record.is_some_and(|(_, is_ended)| is_ended),
+            is_outside_filter: !core.knows_origins(&query.path),
         }
     }))
 }

@@ -74,6 +74,7 @@ pub async fn trace_track(
 ) -> Result<Trace, AdminError> {
     let mut tracer = Tracer { client, path, max_delay, relays: BTreeMap::new() };
     let start = tracer.read_relay(address, client.get_relay(address).await?.id).await?;
+    let start = tracer.add_unrequested_origins(start).await;
     tracer.relays.insert(start.id.clone(), Ok(start.clone()));
     let mut origins = start.list_candidate_origins(path).into_iter();
     let mut best = tracer.follow_origin(start.clone(), origins.next().unwrap_or_default()).await;
@@ -135,6 +136,7 @@ struct Tracer<'a> {
     relays: BTreeMap<String, Result<Arc<RelaySnapshot>, String>>,
 }
 
+#[derive(Clone)]
 struct RelaySnapshot {
     id: String,
     /// The preferred one is first.
@@ -147,6 +149,7 @@ struct RelaySnapshot {
     is_ended: bool,
     lost_origin: Option<LostOrigin>,
     is_denied: bool,
+    is_outside_filter: bool,
 }
 
 impl Tracer<'_> {
@@ -174,6 +177,7 @@ impl Tracer<'_> {
             is_ended: last_record.is_ended,
             lost_origin: last_record.lost_origin,
             is_denied: last_record.is_denied,
+            is_outside_filter: last_record.is_outside_filter,
         }))
     }
 
@@ -185,6 +189,30 @@ impl Tracer<'_> {
         let address = self.client.locate_peer(&session.peer, &session.admin_address).await;
         let result = async { self.read_relay(&address?, session.peer.clone()).await }.await;
         self.relays.entry(session.peer.clone()).or_insert(result.map_err(|error| error.to_string())).clone()
+    }
+
+    /// Gives an edge that has not asked for the path's origins those of a neighbour, which it would then get (R10).
+    async fn add_unrequested_origins(&mut self, edge: Arc<RelaySnapshot>) -> Arc<RelaySnapshot> {
+        let links = edge.sessions.iter().filter(|session| session.kind == "relay" && session.is_usable);
+        for link in links.filter(|_| edge.is_outside_filter) {
+            let Some(neighbour) = self.read_peer(link).await.ok().filter(|relay| !relay.is_outside_filter)
+            else {
+                continue;
+            };
+            let is_unknown =
+                |other: &&OriginStatus| edge.origins.iter().all(|known| known.origin != other.origin);
+            let origins = neighbour.origins.iter().filter(is_unknown).map(|origin| OriginStatus {
+                is_local: false,
+                upstream_session: origin.cost.map(|_| link.id),
+                ..origin.clone()
+            });
+            return Arc::new(RelaySnapshot {
+                origins: edge.origins.iter().cloned().chain(origins).collect(),
+                lost_origin: neighbour.lost_origin.clone(),
+                ..(*edge).clone()
+            });
+        }
+        edge
     }
 
     fn list_sources(&self, selected_hops: &[Hop]) -> Vec<Source> {

@@ -1,9 +1,11 @@
 //! Containers that keep the memory of a route small, and its cost independent of a peer's choices.
 
 mod compact_list;
+mod prefix_index;
 mod sharded;
 
 pub(crate) use self::compact_list::CompactList;
+pub(crate) use self::prefix_index::PrefixIndex;
 pub(crate) use self::sharded::{ShardedMap, ShardedTable};
 
 /// Each map has a random seed, so a peer cannot choose keys that collide. Its order of iteration

@@ -30,6 +30,7 @@ mod reader_index;
 mod recalls;
 mod role;
 mod route_window;
+mod routing_events;
 mod scans;
 mod shared_claims;
 mod snapshot;

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::node::Node;
 use crate::requester::RequesterPolicy;
 use crate::responder::ResponderPolicy;
+use crate::routing::Peer;
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::statistics::Counter;
@@ -117,8 +118,13 @@ impl Relay {
         }
         self.neighbours.insert(origin, id);
         self.peak_neighbour_count = self.peak_neighbour_count.max(self.neighbours.len());
-        let relay_id = peer.name.parse().expect("`check_relay` parsed the id");
-        self.router.add_neighbour(now, id, relay_id, origin, session.get_link_cost());
+        let peer = Peer {
+            id: peer.name.parse().expect("`check_relay` parsed the id"),
+            origin,
+            is_edge: peer.is_edge,
+            is_dialled: session.options.is_dialler,
+        };
+        self.router.add_neighbour(now, id, peer, session.get_link_cost());
         if self.hold_down_deadlines.get(&origin).is_some_and(|deadline| now < *deadline) {
             self.router.mark_neighbour_stalled(id);
         }

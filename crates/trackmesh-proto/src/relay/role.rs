@@ -16,13 +16,12 @@ use super::lifecycle::{Phase, START_TIMEOUT};
 use super::origin::OriginTracks;
 use super::route_window::RouteWindow;
 use crate::batch::Batch;
-use crate::budget::Work;
 use crate::context::Context;
 use crate::engine::Role;
 use crate::node::Node;
 use crate::requester::Requester;
 use crate::responder::Responder;
-use crate::routing::{Router, RoutingEvent};
+use crate::routing::Router;
 use crate::session::Session;
 use crate::slot::{Slot, SlotTable};
 use crate::store::InboundChunk;
@@ -37,7 +36,7 @@ pub(super) struct Relay {
     pub config: RelayConfig,
     pub origin: OriginId,
     pub phase: Phase,
-    is_transit_enabled: bool,
+    pub is_transit_enabled: bool,
     pub router: Router,
     pub admission: Admission,
     pub denials: Denials,
@@ -57,7 +56,7 @@ pub(super) struct Relay {
     pub seek_allowances: BTreeMap<SessionId, SeekAllowances>,
     pub partial_seeks: super::partial_seeks::PartialSeeks,
     /// The value that clients have been sent (L5).
-    partition: Option<OriginId>,
+    pub partition: Option<OriginId>,
     /// Since when the relay has had no usable link.
     pub isolated_at: Option<Timestamp>,
     pub has_had_link: bool,
@@ -124,77 +123,6 @@ impl Relay {
         }
     }
 
-    /// Carries the router's decisions over to the forwarder. It follows every call that changes the router.
-    pub fn apply_routing_events(&mut self, node: &mut Node) {
-        while let Some(event) = self.poll_routing_event(&mut node.context) {
-            node.context.budget.spend(Work::Change, 1);
-            let (origin, has_new_claims) = match event {
-                RoutingEvent::UpstreamChanged { origin } => (origin, false),
-                RoutingEvent::ClaimsChanged { origin } | RoutingEvent::OriginForgotten { origin } => {
-                    (origin, true)
-                }
-                RoutingEvent::SeqnoRequested { origin, session, seqno } => {
-                    if self.can_be_secondary(origin, session) {
-                        self.router.grant_seqno(node.now(), origin, session, seqno);
-                    }
-                    continue;
-                }
-                RoutingEvent::RelayIdConflict { id } => {
-                    node.events.push_back(SessionEvent::RelayIdConflict { id });
-                    continue;
-                }
-            };
-            if origin != self.origin {
-                self.forwarder.follow_router(&mut node.context, &self.router, origin, has_new_claims);
-            }
-            self.recalls.follow_router(
-                &mut node.context,
-                &self.router,
-                self.forwarder.get_inbound_state(),
-                origin,
-            );
-        }
-        if !self.router.has_stale_origins() {
-            self.forwarder.get_supply_mut().upstreams.clear_closed_sessions();
-        }
-        self.forwarder.check_assignments(&mut node.context, &self.router);
-        let partition = self.router.get_partition();
-        if std::mem::replace(&mut self.partition, partition) != partition {
-            for session in node.sessions.iter().filter(|session| self.admission.is_client(session.id)) {
-                node.context.send_message(session.id.into(), SessionMessage::Partition(partition));
-            }
-        }
-        while let Some(session) = self.router.poll_writable() {
-            node.context.urgent.push(session.into());
-        }
-        match self.router.poll_timeout() {
-            deadline if deadline <= node.now() => node.context.schedule_work(Timer::Routing),
-            deadline => node.context.timer_table.set(Timer::Routing, deadline),
-        }
-        if !self.is_transit_enabled && self.router.count_synced_neighbours() >= self.config.peer_count {
-            self.enable_transit(node);
-        }
-    }
-
-    /// Runs the router's pending work until it has an event, or the work budget is spent.
-    fn poll_routing_event(&mut self, context: &mut Context) -> Option<RoutingEvent> {
-        loop {
-            let event = self.router.poll_event();
-            if event.is_some()
-                || !(context.budget.has_capacity() && self.router.run_step(context.now, &mut context.budget))
-            {
-                return event;
-            }
-        }
-    }
-
-    fn enable_transit(&mut self, node: &mut Node) {
-        if !std::mem::replace(&mut self.is_transit_enabled, true) {
-            self.router.enable_transit(node.now());
-            self.apply_routing_events(node);
-        }
-    }
-
     /// Lets clients' listings finish, and paths through this relay be advertised (L3).
     pub fn finish_start(&mut self, node: &mut Node) {
         self.phase = Phase::Ready;
@@ -223,6 +151,10 @@ impl Relay {
                     self.apply_routing_events(node);
                 }
                 self.origin_tracks.switches.update_track(node, self.forwarder.get_inbound_state(), id);
+            }
+            ForwarderEvent::OriginsRequested(prefix) => {
+                self.router.request_prefix(context.now, &prefix);
+                self.apply_routing_events(node);
             }
             ForwarderEvent::WatchSynced(prefix) => self.origin_tracks.handle_watch_synced(context, &prefix),
             ForwarderEvent::TrackFreed(id) => {
@@ -274,6 +206,7 @@ impl Role for Relay {
             max_share_prefixes: Some(self.config.limits.max_client_prefixes as u64),
             partition: self.partition,
             reports_drains: true,
+            is_edge: Some(self.router.is_edge()).filter(|_| !is_for_client),
             admin_address: if is_for_client { String::new() } else { self.config.admin_address.clone() },
             ..Hello::new(PeerKind::Relay, self.config.id.as_str())
         }
@@ -381,6 +314,9 @@ impl Role for Relay {
             }
             (SessionMessage::LastPartition { partition, age }, false) => {
                 self.recalls.handle_last_partition(&node.context, id, partition, age)
+            }
+            (SessionMessage::LastPartition { partition, age }, true) => {
+                self.recalls.handle_edge_return(&mut node.context, &self.router, id, partition, age)
             }
             (SessionMessage::GoAway { .. }, true) => self.recalls.handle_goaway(id),
             (SessionMessage::Deny { path, epoch, is_denied }, true) => {

@@ -34,6 +34,11 @@ impl RelayCore {
         self.0.role.router.find_origins(prefix)
     }
 
+    /// Returns whether [`Self::find_origins`] is complete for `prefix`. At an edge, that takes a client's request (R10).
+    pub fn knows_origins(&self, prefix: &Prefix) -> bool {
+        self.0.role.router.is_prefix_resolved(prefix)
+    }
+
     /// Appends one slice of `ids` to `origins`. Breaks after the last id.
     pub fn advance_origin_listing(
         &self,

@@ -23,6 +23,7 @@ impl Advertisement {
         self.cost.filter(|cost| {
             self.next_hop != Some(index)
                 && neighbour.origin != self.origin_id
+                && neighbour.accepts_origin(self.origin)
                 && neighbour.get_path(self.origin).is_none_or(|path| path.cost >= *cost)
         })
     }
@@ -35,11 +36,12 @@ impl Advertisement {
 
 impl Router {
     /// Queues the changed path for each neighbour that has the previous one, or can use the new one.
-    pub(super) fn advertise_path(&mut self, origin: OriginIndex, urgency: Urgency) {
+    /// Unless it `has_new_cost`, only its hops have changed, which an edge does not get (R2).
+    pub(super) fn advertise_path(&mut self, origin: OriginIndex, urgency: Urgency, has_new_cost: bool) {
         let advertisement = self.get_advertisement(origin);
         self.neighbours.broadcast_output(origin, Flag::PathDue, urgency, |index, neighbour| {
-            neighbour.has_flag(origin, Flag::Advertised)
-                || advertisement.get_cost_for(index, neighbour).is_some()
+            advertisement.is_inconsistent_with(index, neighbour)
+                || (has_new_cost || !neighbour.is_edge) && neighbour.has_flag(origin, Flag::Advertised)
         });
     }
 
@@ -80,7 +82,7 @@ impl Router {
         let state = &self.origins[origin];
         let cost = match state.next_hop {
             _ if state.claims.is_empty() => None,
-            Some(_) if self.is_transit_enabled => {
+            Some(_) if self.is_transit_enabled && !self.is_stub() => {
                 // `feasible_cost` is higher only until a stale origin has followed a lower `transit_cost`.
                 Some((state.distance + self.get_transit_cost(origin)).max(state.feasible_cost).min(MAX_COST))
             }

@@ -1,11 +1,10 @@
 //! Each origin's versioned claim list, and the index from prefixes to origins (R5).
 
-use std::collections::BTreeSet;
-
 use smallvec::SmallVec;
 
 use super::origin::OriginIndex;
 use crate::Prefix;
+use crate::collections::PrefixIndex;
 
 /// Keeps one claim per match for 300,000 tracks on 20 origins, at 15 or more tracks per match.
 pub const MAX_CLAIMS: usize = 1024;
@@ -49,7 +48,7 @@ impl ClaimList {
     pub fn extend(&mut self, origin: OriginIndex, index: &mut ClaimIndex, prefixes: Vec<Prefix>) {
         self.prefixes.reserve_exact(prefixes.len());
         for prefix in prefixes {
-            index.0.insert((prefix.clone(), origin));
+            index.insert(prefix.clone(), origin);
             self.prefixes.push(prefix);
         }
     }
@@ -57,7 +56,7 @@ impl ClaimList {
     /// Starts an empty list at version `base`.
     pub fn clear(&mut self, origin: OriginIndex, index: &mut ClaimIndex, base: u64) {
         for prefix in std::mem::replace(self, Self { base, ..Self::default() }).prefixes {
-            index.0.remove(&(prefix, origin));
+            index.remove(prefix, origin);
         }
     }
 }
@@ -68,21 +67,4 @@ pub fn count_claim_bytes<'a>(prefixes: impl IntoIterator<Item = &'a Prefix>) -> 
 }
 
 /// The claims of all origins, in prefix order.
-#[derive(Default)]
-pub struct ClaimIndex(BTreeSet<(Prefix, OriginIndex)>);
-
-impl ClaimIndex {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    /// Yields the origin of each claim that contains `prefix` or lies within it.
-    pub fn find_overlapping(&self, prefix: &Prefix) -> impl Iterator<Item = OriginIndex> {
-        let iter_from = |start: &Prefix| self.0.range((start.clone(), OriginIndex::LOCAL)..);
-        let ancestors = (0..prefix.segments().count()).map(|depth| prefix.truncate(depth));
-        let containing = ancestors
-            .flat_map(move |ancestor| iter_from(&ancestor).take_while(move |(claim, _)| *claim == ancestor));
-        let within = iter_from(prefix).take_while(|(claim, _)| prefix.contains(claim));
-        containing.chain(within).map(|(_, origin)| *origin)
-    }
-}
+pub type ClaimIndex = PrefixIndex<OriginIndex>;

@@ -57,6 +57,7 @@ impl Router {
                 let hops = usize::try_from(hops_index).ok().and_then(|index| defined_hops.get(index));
                 let hops = hops.ok_or(WireError::InvalidValue { field: "hops_index", value: hops_index })?;
                 let origin = self.find_or_insert_remote_origin(origin)?;
+                self.neighbours.insert_row(neighbour, origin);
                 self.counters.increment(Counter::PathUpdatesReceived);
                 if hops.contains_receiver {
                     self.counters.increment(Counter::LoopingPathsReceived);
@@ -69,12 +70,14 @@ impl Router {
             }
             Entry::Retract { origin, dropped_version } => {
                 let Some(origin) = self.find_remote_origin(origin) else { return Ok(()) };
+                self.neighbours.insert_row(neighbour, origin);
                 self.counters.increment(Counter::PathRetractionsReceived);
                 self.origins[origin].dropped_version =
                     self.origins[origin].dropped_version.max(dropped_version);
                 self.replace_path(now, origin, neighbour, None);
                 // A neighbour answers a `CLAIMS_REQUEST` only while it advertises a path.
                 self.limit_claims_version(origin, neighbour, self.origins[origin].claims.get_version());
+                self.remove_unused_row(neighbour, origin);
             }
             Entry::SeqnoRequest { origin, seqno, is_optional: true } => {
                 let session = self.get_session(neighbour);
@@ -95,6 +98,13 @@ impl Router {
                 self.limit_claims_version(origin, neighbour, claims_version);
                 self.neighbours.queue_output(neighbour, origin, Flag::AwaitsClaims, Urgency::Immediate);
             }
+            Entry::Filter { prefix, is_added } => self.handle_filter(neighbour, prefix, is_added)?,
+            Entry::FilterEnd { version } => self.handle_filter_end(neighbour, version),
+            Entry::FilterMarker { version } => {
+                self.neighbours[neighbour].sent_filter.answered_version = version;
+                self.has_edge_changes = true;
+            }
+            Entry::Digest { digest, uptime } => self.handle_digest(now, neighbour, digest, uptime),
             Entry::TableEnd => self.neighbours[neighbour].has_received_table = true,
             Entry::Ping { nonce } => {
                 self.neighbours[neighbour].due_pong = Some(nonce);

@@ -12,7 +12,7 @@ pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
 /// A track's exact claim omits its last segments, typically the camera and the rendition.
 const OMITTED_SEGMENT_COUNT: usize = 2;
 /// Shorter prefixes, such as `/league`, are typically shared by all origins.
-const MIN_CLAIM_DEPTH: usize = 2;
+pub const MIN_CLAIM_DEPTH: usize = 2;
 
 pub enum ClaimChange {
     Append(Prefix),

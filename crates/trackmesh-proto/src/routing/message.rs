@@ -1,12 +1,13 @@
 //! The wire format of a routing message body: a sequence of entries.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use super::claims::MAX_CLAIM_BYTES;
 use super::hops::{HopList, HopTag, MAX_LISTED_HOPS};
-use crate::OriginId;
 use crate::limits::MAX_RELAY_ID_BYTES;
 use crate::wire::{Reader, WireError, Writer};
+use crate::{OriginId, Prefix};
 
 /// Costs saturate here, which takes 2^23 hops at the highest link and transit costs.
 pub const MAX_COST: u64 = (1 << 56) - 1;
@@ -22,6 +23,10 @@ const CLAIMS_REQUEST: u8 = 5;
 const TABLE_END: u8 = 6;
 const PING: u8 = 7;
 const PONG: u8 = 8;
+const FILTER: u8 = 9;
+const FILTER_END: u8 = 10;
+const FILTER_MARKER: u8 = 11;
+const DIGEST: u8 = 12;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Entry<'a> {
@@ -66,10 +71,50 @@ pub enum Entry<'a> {
     Pong {
         nonce: u64,
     },
+    /// Asks for the origins, present and future, whose claims overlap `prefix`, or ends that request (R10).
+    Filter {
+        prefix: Prefix,
+        is_added: bool,
+    },
+    /// Asks for a `FilterMarker` with the same `version`.
+    FilterEnd {
+        version: u64,
+    },
+    /// Follows the paths that the changes before that `FilterEnd` have added.
+    FilterMarker {
+        version: u64,
+    },
+    /// Replaces the sender's digest (R11). `uptime` is that of its process, in whole seconds.
+    Digest {
+        digest: Digest,
+        uptime: Duration,
+    },
     /// An entry of a later version, which is ignored.
     Unknown {
         entry_type: u8,
     },
+}
+
+/// The origins that a relay reaches.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
+pub struct Reachability {
+    pub origin_count: u64,
+    /// Only its equality has a meaning.
+    pub hash: u64,
+}
+
+/// What an edge and its neighbour tell each other, in order to decide whether the edge carries transit (R11).
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Digest {
+    pub reachability: Reachability,
+    /// The sender lacks the whole table, and `reachability` is that of its neighbours.
+    pub is_stub: bool,
+    /// The sender has another usable neighbour.
+    pub is_multihomed: bool,
+    /// The sender's neighbours disagree, and the receiver reaches the fewest origins.
+    pub offers_transit: bool,
+    /// The receiver is to advertise every origin.
+    pub requests_transit: bool,
 }
 
 /// An origin's claim list from `start_index` to its end.
@@ -133,6 +178,20 @@ impl<'a> Entry<'a> {
             TABLE_END => Self::TableEnd,
             PING => Self::Ping { nonce: reader.read_varint()? },
             PONG => Self::Pong { nonce: reader.read_varint()? },
+            FILTER => Self::Filter { prefix: reader.read_path()?, is_added: reader.read_u8()? == 1 },
+            FILTER_END => Self::FilterEnd { version: reader.read_varint()? },
+            FILTER_MARKER => Self::FilterMarker { version: reader.read_varint()? },
+            DIGEST => {
+                let reachability =
+                    Reachability { origin_count: reader.read_varint()?, hash: reader.read_u64()? };
+                let flags = reader.read_varint()?;
+                let [is_stub, is_multihomed, offers_transit, requests_transit] =
+                    std::array::from_fn(|index| flags >> index & 1 == 1);
+                Self::Digest {
+                    digest: Digest { reachability, is_stub, is_multihomed, offers_transit, requests_transit },
+                    uptime: Duration::from_secs(reader.read_bounded("uptime", u32::MAX.into())?),
+                }
+            }
             _ => Self::Unknown { entry_type },
         })
     }
@@ -175,6 +234,28 @@ impl<'a> Entry<'a> {
                 write_fields(body, CLAIMS_REQUEST, origin, &[claims_version])
             }
             Self::TableEnd => TABLE_END,
+            Self::Filter { prefix, is_added } => {
+                body.write_text(prefix.as_str());
+                body.push((*is_added).into());
+                FILTER
+            }
+            &Self::FilterEnd { version } => {
+                body.write_varint(version);
+                FILTER_END
+            }
+            &Self::FilterMarker { version } => {
+                body.write_varint(version);
+                FILTER_MARKER
+            }
+            &Self::Digest { digest, uptime } => {
+                let flags =
+                    [digest.is_stub, digest.is_multihomed, digest.offers_transit, digest.requests_transit];
+                body.write_varint(digest.reachability.origin_count);
+                body.write_u64(digest.reachability.hash);
+                body.write_varint(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u64::from(flag)));
+                body.write_varint(uptime.as_secs());
+                DIGEST
+            }
             &Self::Ping { nonce } => {
                 body.write_varint(nonce);
                 PING

@@ -29,6 +29,7 @@ pub enum Counter {
     UpstreamRebalances,
     OriginsLost,
     OriginsForgotten,
+    EdgePromotions,
     #[strum(serialize = "relay_id_clashes")]
     RelayIdConflicts,
 }
@@ -55,6 +56,8 @@ impl Router {
             ("origins", self.origins.len() - usize::from(has_no_local_claims)),
             ("claims", self.claim_index.len()),
             ("claim_requests", self.claims_request_count),
+            ("filter_prefixes", self.filter.len()),
+            ("served_filter_prefixes", self.matcher.count_prefixes()),
             ("hop_lists", self.hop_table.len()),
             ("relay_id_conflicts", self.count_id_conflicts()),
         ];

@@ -1,16 +1,19 @@
-//! Paths to origins, their claims, and the next hop for interest (R1 to R8 in `docs/routing.md`).
+//! Paths to origins, their claims, and the next hop for interest (R1 to R11 in `docs/routing.md`).
 //!
 //! A path enters in `input`, is stored in its `neighbour`, competes in `selection`, is queued by
 //! `advertisement` and leaves through `output`. `upstream` moves interest after the selection.
 //! `work` slices the changes that affect many origins. Claims are derived in `local_claims`, stored in `claims` and replicated by `replication`.
+//! An edge asks for origins with its `filter`, which its neighbours serve in `matching`. `transit` promotes it.
 
 mod advertisement;
 mod claims;
+mod filter;
 mod hops;
 mod id_conflict;
 mod input;
 mod local_claims;
 mod lost_claims;
+mod matching;
 mod message;
 mod metrics;
 mod neighbour;
@@ -19,28 +22,34 @@ mod origin;
 mod output;
 mod penalties;
 mod replication;
+mod rows;
 mod selection;
 #[cfg(test)]
 mod tests;
+mod transit;
 mod upstream;
 mod work;
 
 pub(crate) use self::local_claims::compute_exact_claim;
+pub(crate) use self::neighbour::Peer;
 pub(crate) use self::upstream::FORGET_DELAY;
 
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
 
 use self::claims::ClaimIndex;
+use self::filter::Filter;
 use self::hops::{HopTable, HopTag};
 use self::id_conflict::IdConflictDetector;
 use self::local_claims::LocalClaims;
 use self::lost_claims::LostClaims;
+use self::matching::Matcher;
 use self::metrics::Counters;
 use self::neighbour::{Flag, Neighbour};
 use self::neighbour_table::{NeighbourIndex, NeighbourTable};
 use self::origin::{OriginIndex, OriginTable};
 use self::replication::ClaimPacer;
+use self::transit::{MIN_EDGE_TRANSIT_COST, Transit};
 use self::upstream::UpstreamState;
 use self::work::StaleOrigins;
 use crate::status::OriginStatus;
@@ -69,13 +78,23 @@ pub enum RoutingEvent {
     OriginForgotten { origin: OriginId },
     /// `session` asks for `seqno` in order to use this relay as a secondary upstream. See [`Router::grant_seqno`].
     SeqnoRequested { origin: OriginId, session: SessionId, seqno: u32 },
+    /// The result of [`Router::is_prefix_resolved`] has become true for some prefixes.
+    FilterResolved,
+    /// The owner is to call [`Router::sweep_filter`].
+    FilterSweepDue,
+    /// The edge on `session` has added `prefix` to its filter. The marker follows.
+    FilterExtended { session: SessionId, prefix: Prefix },
+    /// The edge on `session` now gets `origin`, reachable or not.
+    OriginMatched { session: SessionId, origin: OriginId },
+    /// This edge has begun to carry transit.
+    EdgePromoted,
     /// Two live relays have the same `id`. Routing is unaffected: it uses incarnations.
     RelayIdConflict { id: RelayId },
 }
 
 /// One relay's routing state.
 ///
-/// After any change, call [`Self::run_step`] while the work budget lasts, drain [`Self::poll_event`] and
+/// After any change, call [`Self::run_step`] while the work budget lasts and then [`Self::reconcile_edges`], drain [`Self::poll_event`] and
 /// [`Self::poll_writable`], and read [`Self::poll_timeout`]. A call that names a session that is not a neighbour does nothing.
 pub struct Router {
     id: RelayId,
@@ -83,6 +102,13 @@ pub struct Router {
     timers: Timers,
     transit_cost: u32,
     is_transit_enabled: bool,
+    started_at: Timestamp,
+    is_edge: bool,
+    filter: Filter,
+    matcher: Matcher,
+    transit: Transit,
+    /// Whether [`Self::reconcile_edges`] has to visit the neighbours.
+    has_edge_changes: bool,
     neighbours: NeighbourTable,
     origins: OriginTable,
     /// The remote origins that have a next hop.
@@ -109,13 +135,19 @@ const IDLE_QUEUE_CAPACITY: usize = 16;
 
 impl Router {
     /// Creates the router of the relay process `origin`.
-    pub fn new(_now: Timestamp, config: &RelayConfig, origin: OriginId) -> Self {
+    pub fn new(now: Timestamp, config: &RelayConfig, origin: OriginId) -> Self {
         Self {
             id: config.id.clone(),
             tag: HopTag::new(&config.id, origin),
             timers: config.timers.clone(),
             transit_cost: config.transit_cost,
             is_transit_enabled: false,
+            started_at: now,
+            is_edge: config.transit_cost >= MIN_EDGE_TRANSIT_COST,
+            filter: Filter::default(),
+            matcher: Matcher::default(),
+            transit: Transit::default(),
+            has_edge_changes: config.transit_cost >= MIN_EDGE_TRANSIT_COST,
             neighbours: NeighbourTable::default(),
             origins: OriginTable::new(origin, config.id.clone()),
             reachable_origins: BTreeSet::new(),
@@ -135,44 +167,47 @@ impl Router {
     }
 
     /// Applies `transit_cost` and `timers`. Running timers keep their deadlines.
-    pub fn update_config(&mut self, _now: Timestamp, config: &RelayConfig) {
+    pub fn update_config(&mut self, now: Timestamp, config: &RelayConfig) {
         self.timers = config.timers.clone();
         if self.transit_cost != config.transit_cost {
             self.transit_cost = config.transit_cost;
             self.invalidate_transit_paths();
+            self.schedule_digests(now);
         }
     }
 
     /// Starts advertising paths to other origins (L3).
-    pub fn enable_transit(&mut self, _now: Timestamp) {
+    pub fn enable_transit(&mut self, now: Timestamp) {
         if !self.is_transit_enabled {
             self.is_transit_enabled = true;
             self.invalidate_transit_paths();
+            self.schedule_digests(now);
         }
     }
 
-    /// Adds an established session with the relay process `origin`, and queues the initial table.
-    pub fn add_neighbour(
-        &mut self,
-        now: Timestamp,
-        session: SessionId,
-        id: RelayId,
-        origin: OriginId,
-        link_cost: u32,
-    ) {
-        let neighbour = self.neighbours.insert(Neighbour::new(now, session, id, origin, link_cost));
-        // `output` skips those that have no path for it.
-        for origin in self.origins.list_indexes() {
-            self.neighbours[neighbour].push_queue(origin, Flag::PathDue);
+    /// Adds an established session with `peer`, and queues the initial table.
+    pub fn add_neighbour(&mut self, now: Timestamp, session: SessionId, peer: Peer, link_cost: u32) {
+        let neighbour = self.neighbours.insert(Neighbour::new(now, session, peer, link_cost));
+        if self.neighbours[neighbour].is_edge {
+            self.add_edge(neighbour);
+        } else {
+            // `output` skips those that have no path for it.
+            for origin in self.origins.list_indexes() {
+                self.neighbours[neighbour].push_queue(origin, Flag::PathDue);
+            }
         }
+        self.queue_filter(neighbour);
+        self.schedule_digests(now);
         self.neighbours.queue_table_end(neighbour);
         self.check_neighbour_id(now, neighbour);
     }
 
     /// Discards the neighbour's paths. No upstream names `session` afterwards.
-    pub fn remove_neighbour(&mut self, _now: Timestamp, session: SessionId) {
+    pub fn remove_neighbour(&mut self, now: Timestamp, session: SessionId) {
         let Some(neighbour) = self.neighbours.find(session) else { return };
         self.neighbours.close(neighbour);
+        self.remove_filter(neighbour);
+        self.schedule_digests(now);
         self.invalidate_neighbour(neighbour);
         self.stale_origins.push_closed_neighbour(neighbour);
     }
@@ -190,6 +225,7 @@ impl Router {
             self.check_neighbour_id(now, neighbour);
         }
         self.invalidate_neighbour(neighbour);
+        self.schedule_digests(now);
     }
 
     /// Records that the previous session with the neighbour of the new `session` has timed out (R7).
@@ -231,6 +267,8 @@ impl Router {
             self.change_local_claims(now, change);
         }
         self.neighbours.handle_timeout(now);
+        self.handle_filter_timeout(now);
+        self.handle_transit_timeout(now);
         if self.id_conflict_detector.deadline <= now {
             self.detect_id_conflicts(now);
         }
@@ -238,13 +276,15 @@ impl Router {
 
     /// Returns the deadline for [`Self::handle_timeout`], or [`Timestamp::MAX`] if there is none.
     pub fn poll_timeout(&self) -> Timestamp {
-        if self.has_stale_origins() {
+        if self.has_stale_origins() || self.matcher.has_jobs() || self.has_edge_changes {
             return Timestamp::ZERO;
         }
         self.origins
             .get_next_deadline()
             .min(self.neighbours.get_batch_deadline())
             .min(self.local_claims.deadline)
+            .min(self.filter.get_deadline())
+            .min(self.transit.get_deadline())
             .min(self.id_conflict_detector.deadline)
     }
 
@@ -293,6 +333,11 @@ impl Router {
         self.origins.find(origin).is_some_and(|index| {
             self.origins[index].dropped_version >= self.origins[index].claims.get_version()
         })
+    }
+
+    /// Returns whether this relay is an edge that no longer asks for the known `origin`. Its loss is then no failure.
+    pub fn is_origin_released(&self, origin: OriginId) -> bool {
+        self.origins.find(origin).is_some_and(|origin| self.is_outside_filter(origin))
     }
 
     /// Returns the id of the relay that is the known `origin`.

@@ -1,13 +1,16 @@
 //! What each neighbour has advertised, and what is due to be sent to it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::IDLE_QUEUE_CAPACITY;
+use super::filter::SentFilter;
 use super::hops::{HopListId, HopTag};
 use super::message::MAX_COST;
 use super::origin::OriginIndex;
 use super::replication::PushAllowance;
-use crate::{OriginId, RelayId, SessionId, Timestamp};
+use super::rows::Rows;
+use super::transit::NeighbourTransit;
+use crate::{OriginId, Prefix, RelayId, SessionId, Timestamp};
 
 /// A path as a neighbour advertised it.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -34,23 +37,29 @@ pub enum Flag {
     FeasibilityRequestDue = 128,
     /// The neighbour has sent a `CLAIMS_REQUEST` that is not yet answered.
     AwaitsClaims = 256,
+    /// The neighbour is an edge, and gets the origin (R10).
+    Matched = 512,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Row {
-    path: Option<ReceivedPath>,
-    /// The highest claims version that either end has named to the other.
-    claims_version: u64,
+/// The relay process at the other end of a new session.
+pub struct Peer {
+    pub id: RelayId,
+    pub origin: OriginId,
+    /// That of its `HELLO`.
+    pub is_edge: Option<bool>,
+    /// Whether this relay has dialled it.
+    pub is_dialled: bool,
 }
-
-// With its flags, a pair takes 26 bytes: 21 MB for 400 neighbours and 2,000 origins.
-const _: () = assert!(size_of::<Row>() <= 24);
 
 pub struct Neighbour {
     pub session: SessionId,
     pub id: RelayId,
     pub origin: OriginId,
     pub tag: HopTag,
+    pub is_edge: bool,
+    /// Whether it knows R10 and R11.
+    pub serves_filters: bool,
+    pub is_dialled: bool,
     pub link_cost: u32,
     pub is_usable: bool,
     /// Its session has closed, and stale origins may still refer to it.
@@ -66,21 +75,31 @@ pub struct Neighbour {
     pub last_pong: Option<u64>,
     /// How many queued origins precede `TABLE_END`; `None` once it is sent.
     pub initial_origin_count: Option<usize>,
-    /// `rows` and `flags` are indexed by origin, and grow on the first write.
-    rows: Vec<Row>,
-    flags: Vec<u16>,
+    /// This relay's filter at the neighbour.
+    pub sent_filter: SentFilter,
+    /// The prefixes of the neighbour's filter.
+    pub filter: BTreeMap<Prefix, ()>,
+    pub transit: NeighbourTransit,
+    pub rows: Rows,
     queue: VecDeque<OriginIndex>,
+    pop_count: usize,
+    /// The version of each `FILTER_MARKER` that is to be sent, with the `pop_count` from which it is due.
+    markers: VecDeque<(usize, u64)>,
     /// The session is waiting to be returned by `poll_writable`.
     pub is_writable: bool,
 }
 
 impl Neighbour {
-    pub fn new(now: Timestamp, session: SessionId, id: RelayId, origin: OriginId, link_cost: u32) -> Self {
+    pub fn new(now: Timestamp, session: SessionId, peer: Peer, link_cost: u32) -> Self {
+        let Peer { id, origin, is_edge, is_dialled } = peer;
         Self {
             session,
             tag: HopTag::new(&id, origin),
             id,
             origin,
+            is_edge: is_edge == Some(true),
+            serves_filters: is_edge.is_some(),
+            is_dialled,
             link_cost,
             is_usable: true,
             is_closed: false,
@@ -92,24 +111,28 @@ impl Neighbour {
             due_pong: None,
             last_pong: None,
             initial_origin_count: None,
-            rows: Vec::new(),
-            flags: Vec::new(),
+            sent_filter: SentFilter::default(),
+            filter: BTreeMap::new(),
+            transit: NeighbourTransit::default(),
+            rows: Rows::new(is_edge == Some(true)),
             queue: VecDeque::new(),
+            pop_count: 0,
+            markers: VecDeque::new(),
             is_writable: false,
         }
     }
 
     pub fn get_path(&self, origin: OriginIndex) -> Option<ReceivedPath> {
-        self.rows.get(origin.to_key())?.path
+        self.rows.get_row(origin)?.path
     }
 
     pub fn set_path(&mut self, origin: OriginIndex, path: Option<ReceivedPath>) {
-        get_or_extend(&mut self.rows, origin).path = path;
+        self.rows.get_row_mut(origin).expect("a path has a row").path = path;
     }
 
-    /// Iterates over the origins for which it may have state. Some may have been forgotten.
-    pub fn iter_origins(&self) -> impl Iterator<Item = OriginIndex> {
-        (0..self.rows.len()).map(OriginIndex::from_key)
+    /// Returns whether it gets paths to `origin`.
+    pub fn accepts_origin(&self, origin: OriginIndex) -> bool {
+        !self.is_edge || self.has_flag(origin, Flag::Matched)
     }
 
     /// Returns the cost of `path` together with the link to this neighbour (R1).
@@ -118,11 +141,13 @@ impl Neighbour {
     }
 
     pub fn get_claims_version(&self, origin: OriginIndex) -> u64 {
-        self.rows.get(origin.to_key()).map_or(0, |row| row.claims_version)
+        self.rows.get_row(origin).map_or(0, |row| row.claims_version)
     }
 
     pub fn set_claims_version(&mut self, origin: OriginIndex, version: u64) {
-        get_or_extend(&mut self.rows, origin).claims_version = version;
+        if let Some(row) = self.rows.get_row_mut(origin) {
+            row.claims_version = version;
+        }
     }
 
     pub fn raise_claims_version(&mut self, origin: OriginIndex, version: u64) {
@@ -130,29 +155,35 @@ impl Neighbour {
     }
 
     pub fn has_flag(&self, origin: OriginIndex, flag: Flag) -> bool {
-        self.flags.get(origin.to_key()).is_some_and(|flags| flags & flag as u16 != 0)
+        self.rows.get_flags(origin) & flag as u16 != 0
     }
 
     /// Sets `flag` to `is_set`, and returns its previous value.
     pub fn replace_flag(&mut self, origin: OriginIndex, flag: Flag, is_set: bool) -> bool {
-        let flags = get_or_extend(&mut self.flags, origin);
+        let Some(flags) = self.rows.get_flags_mut(origin) else { return false };
         let was_set = *flags & flag as u16 != 0;
         *flags = if is_set { *flags | flag as u16 } else { *flags & !(flag as u16) };
         was_set
     }
 
-    /// Resets the state of a forgotten origin, so that its index can be reused.
-    pub fn clear_origin(&mut self, origin: OriginIndex) {
-        *get_or_extend(&mut self.rows, origin) = Row::default();
-        *get_or_extend(&mut self.flags, origin) = 0;
-    }
-
-    /// Sets `due_flag`, and queues `origin` unless it is queued.
+    /// Sets `due_flag`, and queues `origin` unless it is queued, or the neighbour is an edge without a row for it.
     pub fn push_queue(&mut self, origin: OriginIndex, due_flag: Flag) {
-        self.replace_flag(origin, due_flag, true);
-        if !self.replace_flag(origin, Flag::Queued, true) {
+        let Some(flags) = self.rows.get_flags_mut(origin) else { return };
+        if *flags & Flag::Queued as u16 == 0 {
             self.queue.push_back(origin);
         }
+        *flags |= due_flag as u16 | Flag::Queued as u16;
+    }
+
+    /// Queues `FILTER_MARKER` after the origins that are now queued.
+    pub fn push_marker(&mut self, version: u64) {
+        let position = self.pop_count + self.queue.len();
+        self.markers.pop_back_if(|marker| marker.0 == position);
+        self.markers.push_back((position, version));
+    }
+
+    pub fn pop_marker(&mut self) -> Option<u64> {
+        self.markers.pop_front_if(|marker| marker.0 <= self.pop_count).map(|(_, version)| version)
     }
 
     /// Queues `TABLE_END` after the origins that are now queued.
@@ -163,6 +194,9 @@ impl Neighbour {
     pub fn has_output(&self) -> bool {
         !self.queue.is_empty()
             || self.initial_origin_count.is_some()
+            || !self.markers.is_empty()
+            || self.sent_filter.has_output()
+            || self.transit.due_digest.is_some()
             || self.due_ping.or(self.due_pong).is_some()
     }
 
@@ -173,16 +207,10 @@ impl Neighbour {
     pub fn pop_queue(&mut self) {
         let origin = self.queue.pop_front().expect("`peek_queue` returned an origin");
         self.replace_flag(origin, Flag::Queued, false);
+        self.pop_count += 1;
         self.initial_origin_count = self.initial_origin_count.map(|count| count - 1);
         if self.queue.is_empty() {
             self.queue.shrink_to(IDLE_QUEUE_CAPACITY);
         }
     }
-}
-
-fn get_or_extend<T: Clone + Default>(column: &mut Vec<T>, origin: OriginIndex) -> &mut T {
-    if column.len() <= origin.to_key() {
-        column.resize(origin.to_key() + 1, T::default());
-    }
-    &mut column[origin.to_key()]
 }

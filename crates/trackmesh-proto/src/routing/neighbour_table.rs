@@ -1,12 +1,14 @@
 //! The set of neighbours, and when each one's output is written.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::neighbour::{Flag, Neighbour, ReceivedPath};
 use super::origin::OriginIndex;
@@ -47,7 +49,13 @@ pub struct NeighbourTable {
     batch_deadline: Option<Timestamp>,
     /// Neighbours whose initial table, or a claim that it refers to, has not arrived (L3).
     unsynced: Vec<NeighbourIndex>,
+    /// The edges that have dialled this relay. They send no whole table, so they never count as synced.
+    inbound_edge_count: usize,
     closed: Vec<NeighbourIndex>,
+    /// The neighbours that are not edges, sorted.
+    unfiltered: Vec<NeighbourIndex>,
+    /// For each origin: the edges that have a row for it. No list is empty.
+    edges_by_origin: FxHashMap<OriginIndex, Vec<NeighbourIndex>>,
     /// The neighbours that broadcasts have visited, and that no work budget has been charged for.
     pub visit_count: usize,
 }
@@ -65,11 +73,53 @@ impl NeighbourTable {
         self.neighbours.iter().map(|(key, neighbour)| (NeighbourIndex::from_key(key), neighbour))
     }
 
+    /// Lists the usable neighbours that `is_included` accepts.
+    pub fn list_usable(&self, is_included: impl Fn(&Neighbour) -> bool) -> Vec<NeighbourIndex> {
+        let neighbours = self.iter().filter(|(_, neighbour)| neighbour.is_usable && is_included(neighbour));
+        neighbours.map(|(index, _)| index).collect()
+    }
+
+    /// Iterates over the neighbours that can have state for `origin`.
+    pub fn iter_related(&self, origin: OriginIndex) -> impl Iterator<Item = NeighbourIndex> {
+        self.unfiltered.iter().chain(self.edges_by_origin.get(&origin).into_iter().flatten()).copied()
+    }
+
+    pub fn count_related(&self, origin: OriginIndex) -> usize {
+        self.unfiltered.len() + self.edges_by_origin.get(&origin).map_or(0, Vec::len)
+    }
+
+    pub fn has_edges(&self) -> bool {
+        self.unfiltered.len() < self.neighbours.len()
+    }
+
+    /// Lets the neighbour have state for `origin`.
+    pub fn insert_row(&mut self, index: NeighbourIndex, origin: OriginIndex) {
+        if self[index].rows.insert(origin) {
+            self.edges_by_origin.entry(origin).or_default().push(index);
+        }
+    }
+
+    pub fn remove_row(&mut self, index: NeighbourIndex, origin: OriginIndex) {
+        self[index].rows.remove(origin);
+        if let Entry::Occupied(mut edges) = self.edges_by_origin.entry(origin) {
+            edges.get_mut().retain(|other| *other != index);
+            if edges.get().is_empty() {
+                edges.remove();
+            }
+        }
+    }
+
     pub fn insert(&mut self, neighbour: Neighbour) -> NeighbourIndex {
         let session = neighbour.session;
         let index = NeighbourIndex::from_key(self.neighbours.insert(neighbour));
         assert!(self.indexes.insert(session, index).is_none(), "session {session} is already a neighbour");
-        self.unsynced.push(index);
+        match self[index].is_edge && !self[index].is_dialled {
+            true => self.inbound_edge_count += 1,
+            false => self.unsynced.push(index),
+        }
+        if !self[index].is_edge {
+            self.unfiltered.insert(self.unfiltered.partition_point(|other| *other < index), index);
+        }
         index
     }
 
@@ -79,6 +129,7 @@ impl NeighbourTable {
         self.indexes.remove(&self.neighbours[index.to_key()].session);
         self.writable.retain(|other| *other != index);
         self.unsynced.retain(|other| *other != index);
+        self.inbound_edge_count -= usize::from(self[index].is_edge && !self[index].is_dialled);
         self.closed.push(index);
     }
 
@@ -93,16 +144,23 @@ impl NeighbourTable {
 
     /// Removes a closed neighbour that has no path left.
     pub fn remove(&mut self, index: NeighbourIndex) {
+        if self[index].is_edge {
+            self[index].rows.list_origins().into_iter().for_each(|origin| self.remove_row(index, origin));
+        }
         self.neighbours.remove(index.to_key());
+        self.unfiltered.retain(|other| *other != index);
         self.closed.retain(|other| *other != index);
     }
 
     pub fn clear_origin(&mut self, origin: OriginIndex) {
-        self.neighbours.iter_mut().for_each(|(_, neighbour)| neighbour.clear_origin(origin));
+        let edges = self.edges_by_origin.remove(&origin).unwrap_or_default();
+        for index in self.unfiltered.iter().chain(&edges) {
+            self.neighbours[index.to_key()].rows.remove(origin);
+        }
     }
 
     pub fn count_synced(&self) -> usize {
-        self.len() - self.unsynced.len()
+        self.len() - self.unsynced.len() - self.inbound_edge_count
     }
 
     /// Marks every neighbour whose initial table has arrived as synced.
@@ -144,14 +202,10 @@ impl NeighbourTable {
         urgency: Urgency,
         is_recipient: impl Fn(NeighbourIndex, &Neighbour) -> bool,
     ) {
-        let key_count = self.neighbours.iter().next_back().map_or(0, |(key, _)| key + 1);
-        self.visit_count += key_count;
-        for key in 0..key_count {
-            let index = NeighbourIndex::from_key(key);
-            if self.neighbours.get(key).is_some_and(|neighbour| is_recipient(index, neighbour)) {
-                self.queue_output(index, origin, due_flag, urgency);
-            }
-        }
+        self.visit_count += self.count_related(origin);
+        let recipients: SmallVec<[_; 32]> =
+            self.iter_related(origin).filter(|index| is_recipient(*index, &self[*index])).collect();
+        recipients.into_iter().for_each(|index| self.queue_output(index, origin, due_flag, urgency));
     }
 
     pub fn queue_table_end(&mut self, index: NeighbourIndex) {

@@ -50,6 +50,8 @@ pub struct Origin {
     pub outbound_request_seqno: u32,
     /// Whether this relay advertises a higher cost, because its paths lag (R9).
     pub is_penalised: bool,
+    /// Whether it is penalised, or its selected path has a penalty or a draining relay.
+    pub is_degraded: bool,
     pub upstream: UpstreamState,
     timer: Option<OriginTimer>,
     deadline: Timestamp,
@@ -76,6 +78,7 @@ impl Origin {
             inbound_request_seqno: 0,
             outbound_request_seqno: 0,
             is_penalised: false,
+            is_degraded: false,
             upstream: UpstreamState::Unreachable,
             timer: None,
             deadline: Timestamp::MAX,
@@ -88,7 +91,7 @@ impl Origin {
 }
 
 /// A key of the [`OriginTable`] and of each neighbour's columns. It is reused.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct OriginIndex(u32);
 
 impl OriginIndex {

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::Router;
 use super::claims::{MAX_CLAIM_BYTES, count_claim_bytes};
-use super::hops::{HopList, HopListId};
+use super::hops::HopList;
 use super::message::{ClaimSuffix, Entry};
 use super::metrics::Counter;
 use super::neighbour::Flag;
@@ -23,8 +23,8 @@ const MAX_MESSAGE_ORIGINS: usize = 64;
 /// The default cost. A costlier link may be so long that a request would delay a new track.
 const MAX_SHORT_LINK_COST: u32 = 10;
 
-/// The `hops_index` of each list in one message, by next hop and the list that it advertised.
-type HopsIndexes = FxHashMap<Option<(NeighbourIndex, HopListId)>, u64>;
+/// The `hops_index` of each list in one message.
+type HopsIndexes = FxHashMap<HopList, u64>;
 
 impl Router {
     /// Returns a session that has gained output. Call [`Self::encode_message`] until it returns false.
@@ -43,8 +43,13 @@ impl Router {
         if let Some(nonce) = self.neighbours[neighbour].due_pong.take() {
             Entry::Pong { nonce }.encode(body);
         }
+        self.encode_digest(now, neighbour, body);
+        self.encode_filter(neighbour, body);
         let mut origin_count = 0;
         loop {
+            if let Some(version) = self.neighbours[neighbour].pop_marker() {
+                Entry::FilterMarker { version }.encode(body);
+            }
             if self.neighbours[neighbour].initial_origin_count.take_if(|count| *count == 0).is_some() {
                 Entry::TableEnd.encode(body);
             }
@@ -70,6 +75,7 @@ impl Router {
             self.neighbours[neighbour].replace_flag(origin, Flag::ClaimsDue, false);
             self.neighbours[neighbour].replace_flag(origin, Flag::AwaitsClaims, false);
             self.neighbours[neighbour].pop_queue();
+            self.remove_unused_row(neighbour, origin);
             origin_count += usize::from(body.len() > entry_start);
         }
         let byte_count = body.len() - start;
@@ -95,14 +101,22 @@ impl Router {
     }
 
     /// Returns the `hops_index` of the selected path, and defines it on first use in the message.
-    fn encode_hops(&self, origin: OriginIndex, hops_indexes: &mut HopsIndexes, body: &mut Vec<u8>) -> u64 {
-        let source = self.get_selected_path(origin).map(|(next_hop, path)| (next_hop, path.hops));
+    fn encode_hops(
+        &self,
+        origin: OriginIndex,
+        neighbour: NeighbourIndex,
+        hops_indexes: &mut HopsIndexes,
+        body: &mut Vec<u8>,
+    ) -> u64 {
+        let mut list = self.get_selected_path(origin).map_or_else(HopList::default, |(next_hop, path)| {
+            self.hop_table.get(path.hops).prepend_hop(self.neighbours[next_hop].tag)
+        });
+        if self.neighbours[neighbour].is_edge {
+            list.tags.clear();
+        }
         let next_index = hops_indexes.len() as u64;
-        *hops_indexes.entry(source).or_insert_with(|| {
-            let list = source.map_or_else(HopList::default, |(next_hop, hops)| {
-                self.hop_table.get(hops).prepend_hop(self.neighbours[next_hop].tag)
-            });
-            Entry::Hops(list).encode(body);
+        *hops_indexes.entry(list).or_insert_with_key(|list| {
+            Entry::Hops(list.clone()).encode(body);
             next_index
         })
     }
@@ -132,7 +146,7 @@ impl Router {
         let is_version_due =
             !are_claims_due && self.neighbours[neighbour].get_claims_version(origin) < version;
         if is_path_due || !was_advertised || is_version_due {
-            let hops_index = self.encode_hops(origin, hops_indexes, body);
+            let hops_index = self.encode_hops(origin, neighbour, hops_indexes, body);
             // A version would make the receiver request the claims that follow.
             let claims_version = if are_claims_due { 0 } else { version };
             Entry::Path { origin: state.id, seqno: state.seqno, cost, hops_index, claims_version }

@@ -8,7 +8,7 @@ use super::selection::MIN_DRAINING_COST;
 use crate::{OriginId, SessionId, Timestamp};
 
 /// Exceeds any useful difference of costs, and is far below the cost of a draining relay.
-const PENALTY: u64 = 1 << 16;
+pub const PENALTY: u64 = 1 << 16;
 
 impl Origin {
     /// Returns whether `path` is feasible whether or not it is selected (R3).
@@ -39,7 +39,7 @@ impl Router {
         };
         self.origins[origin].is_penalised = is_penalised;
         self.select_path(now, origin, None);
-        self.advertise_path(origin, Urgency::Immediate);
+        self.advertise_path(origin, Urgency::Immediate, true);
         true
     }
 
@@ -75,7 +75,9 @@ impl Router {
     /// Iterates over the sessions for which [`Self::is_loop_free`] holds, cheapest first.
     pub fn iter_loop_free_sessions(&self, origin: OriginId) -> impl Iterator<Item = SessionId> {
         let origin = self.origins.find(origin);
-        let mut paths = Vec::from_iter(self.neighbours.iter().filter_map(|(index, neighbour)| {
+        let indexes = origin.into_iter().flat_map(|origin| self.neighbours.iter_related(origin));
+        let mut paths = Vec::from_iter(indexes.filter_map(|index| {
+            let neighbour = &self.neighbours[index];
             let distance = self.get_loop_free_distance(origin?, neighbour)?;
             Some((distance, self.compute_tie_hash(origin?, index), neighbour.session))
         }));

@@ -81,11 +81,12 @@ impl Router {
                 set.iter().cloned().collect()
             }
         };
+        let added_count = prefixes.len();
         claims.extend(origin, &mut self.claim_index, prefixes);
         if claims.is_empty() {
             self.origins[origin].dropped_version = claims.get_version();
         }
-        self.propagate_claims(now, origin);
+        self.propagate_claims(now, origin, added_count);
     }
 
     /// Applies `suffix` if it is newer than the stored list and leaves no hole in it.
@@ -125,12 +126,12 @@ impl Router {
         if !is_same_list {
             state.claims.clear(origin, &mut self.claim_index, suffix.base);
         }
-        let is_first_update = state.claims.is_empty();
+        let (is_first_update, added_count) = (state.claims.is_empty(), prefixes.len());
         state.claims.extend(origin, &mut self.claim_index, prefixes);
         if is_first_update {
             self.check_origin_id(now, origin);
         }
-        self.propagate_claims(now, origin);
+        self.propagate_claims(now, origin, added_count);
         Ok(())
     }
 
@@ -163,7 +164,7 @@ impl Router {
     }
 
     fn find_claims_source(&self, origin: OriginIndex) -> Option<NeighbourIndex> {
-        self.neighbours.iter().map(|(index, _)| index).find(|index| self.has_newer_claims(origin, *index))
+        self.neighbours.iter_related(origin).find(|index| self.has_newer_claims(origin, *index))
     }
 
     fn has_newer_claims(&self, origin: OriginIndex, index: NeighbourIndex) -> bool {
@@ -179,10 +180,11 @@ impl Router {
         }
     }
 
-    fn propagate_claims(&mut self, now: Timestamp, origin: OriginIndex) {
+    fn propagate_claims(&mut self, now: Timestamp, origin: OriginIndex, added_count: usize) {
         self.events.push_back(RoutingEvent::ClaimsChanged { origin: self.origins[origin].id });
         let urgency = self.claim_pacer.admit_change(now);
         self.advertise_claims(origin, urgency);
+        self.match_new_claims(origin, added_count);
     }
 }
 

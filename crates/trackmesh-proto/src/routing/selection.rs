@@ -114,11 +114,13 @@ impl Router {
             self.advertise_path(
                 origin,
                 if is_no_worse { Urgency::Batched { now } } else { Urgency::Immediate },
+                previous_distance != distance,
             );
         }
         if has_new_seqno {
             self.advertise_seqno(origin);
         }
+        self.count_selection(now, origin, previous_next_hop);
         self.update_seqno_request(origin, cheapest);
         self.update_upstream(now, origin);
     }
@@ -185,7 +187,7 @@ impl Router {
     }
 
     fn list_all_candidates(&self, origin: OriginIndex) -> Candidates {
-        self.neighbours.iter().filter_map(|(index, _)| self.get_candidate(origin, index)).collect()
+        self.neighbours.iter_related(origin).filter_map(|index| self.get_candidate(origin, index)).collect()
     }
 
     /// Returns the paths that can be the best feasible one, or the cheapest, after `change`.
@@ -250,6 +252,6 @@ impl Router {
     }
 }
 
-fn hash_words<const COUNT: usize>(words: [u64; COUNT]) -> u64 {
+pub(super) fn hash_words<const COUNT: usize>(words: [u64; COUNT]) -> u64 {
     words.into_iter().fold(0, |hash, word| fastrand::Rng::with_seed(hash ^ word).u64(..))
 }

@@ -62,12 +62,20 @@ impl Router {
     pub(super) fn update_upstream(&mut self, now: Timestamp, origin: OriginIndex) {
         let state = &self.origins[origin];
         let (timer, deadline) = match (state.next_hop, state.upstream) {
+            (None, UpstreamState::Unreachable) if self.is_outside_filter(origin) => {
+                // Only a relay that has advertised it needs to keep its feasible cost (R3).
+                let stale_until =
+                    self.transit.demoted_at.map(|time| time + FORGET_DELAY.max(self.timers.retention));
+                (OriginTimer::Forget, stale_until.unwrap_or_default().max(now + self.timers.grace_period))
+            }
             (None, UpstreamState::Unreachable) => {
                 (OriginTimer::Forget, now + FORGET_DELAY.max(self.timers.retention))
             }
             (None, _) => (OriginTimer::Grace, now + self.timers.grace_period),
             (Some(next_hop), UpstreamState::Neighbour(current))
-                if current != next_hop && self.neighbours[current].is_usable =>
+                if current != next_hop
+                    && self.neighbours[current].is_usable
+                    && !self.is_origin_unresolved(origin) =>
             {
                 // Costs fall strictly along working upstreams, so keeping one forms no lasting loop.
                 let path = self.neighbours[current].get_path(origin);
@@ -116,7 +124,7 @@ impl Router {
                 self.set_upstream(origin, UpstreamState::Neighbour(next_hop));
             }
             (_, None) => {
-                self.counters.increment(Counter::OriginsLost);
+                self.counters.add(Counter::OriginsLost, (!self.is_outside_filter(origin)).into());
                 self.set_upstream(origin, UpstreamState::Unreachable);
             }
         }
@@ -158,15 +166,19 @@ impl Router {
 
     fn is_origin_referenced(&self, origin: OriginIndex) -> bool {
         self.origins[origin].claims_source.is_some()
-            || self.neighbours.iter().any(|(_, neighbour)| {
+            || self.neighbours.iter_related(origin).map(|index| &self.neighbours[index]).any(|neighbour| {
                 neighbour.get_path(origin).is_some() || neighbour.has_flag(origin, Flag::Queued)
             })
     }
 
     fn forget_origin(&mut self, now: Timestamp, origin: OriginIndex) {
         self.neighbours.clear_origin(origin);
+        let is_lost = !self.is_outside_filter(origin);
         let mut state = self.origins.remove(origin);
-        self.record_lost_claims(now, &state);
+        self.transit.last_lost_origin.take_if(|id| *id == state.id);
+        if is_lost {
+            self.record_lost_claims(now, &state);
+        }
         state.claims.clear(origin, &mut self.claim_index, 0);
         self.events.push_back(RoutingEvent::OriginForgotten { origin: state.id });
         self.counters.increment(Counter::OriginsForgotten);

@@ -53,8 +53,14 @@ impl Router {
         !(self.stale_origins.queue.is_empty() && self.stale_origins.closed_neighbours.is_empty())
     }
 
-    /// Updates one stale origin, or handles one expired timer of an origin. Returns false if there is neither.
+    /// Runs one step of a filter's answer, updates one stale origin, or handles one expired timer of an origin.
+    /// Returns false if there is no such work.
     pub fn run_step(&mut self, now: Timestamp, budget: &mut WorkBudget) -> bool {
+        // A viewer waits for each answer.
+        if self.run_matcher_step(budget) {
+            budget.spend(Work::Visit, 1);
+            return true;
+        }
         let stale = &mut self.stale_origins;
         if let Some((_, neighbour)) = stale.closed_neighbours.pop_front_if(|entry| entry.0 <= stale.pop_count)
         {
@@ -64,7 +70,7 @@ impl Router {
         } else if let Some(origin) = stale.queue.pop_front() {
             stale.pop_count += 1;
             self.update_stale_origin(now, origin);
-            budget.spend(Work::Read, self.neighbours.len());
+            budget.spend(Work::Read, self.neighbours.count_related(origin));
             if self.stale_origins.queue.is_empty() {
                 self.stale_origins.queue.shrink_to(IDLE_QUEUE_CAPACITY);
                 self.update_synced_neighbours();
@@ -82,7 +88,7 @@ impl Router {
     /// Marks each origin whose selection, upstream or claims may depend on the neighbour.
     pub(super) fn invalidate_neighbour(&mut self, index: NeighbourIndex) {
         let neighbour = &self.neighbours[index];
-        for origin in neighbour.iter_origins() {
+        for origin in neighbour.rows.list_origins() {
             let is_referenced = neighbour.get_path(origin).is_some()
                 || self.origins.get(origin).is_some_and(|state| {
                     state.upstream == UpstreamState::Neighbour(index)
@@ -105,7 +111,7 @@ impl Router {
     fn update_stale_origin(&mut self, now: Timestamp, origin: OriginIndex) {
         self.select_path(now, origin, None);
         if self.stale_origins.updates[origin.to_key()].take() == Some(Update::Advertisement) {
-            self.advertise_path(origin, Urgency::Immediate);
+            self.advertise_path(origin, Urgency::Immediate, true);
         }
         if let UpstreamState::Neighbour(neighbour) = self.origins[origin].upstream
             && self.neighbours[neighbour].is_closed

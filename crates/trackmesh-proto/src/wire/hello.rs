@@ -21,6 +21,7 @@ const PARTITION: u8 = 8;
 const MAX_SHARE_PREFIXES: u8 = 9;
 const REPORTS_DRAINS: u8 = 10;
 const ACCEPTS_TOKEN_REFUSAL: u8 = 11;
+const IS_EDGE: u8 = 12;
 
 /// The first message in each direction.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -50,6 +51,8 @@ pub struct Hello {
     pub reports_drains: bool,
     /// Whether a client handles `TOKEN_REFUSED`, as each does from 0.5.0.
     pub accepts_token_refusal: bool,
+    /// Whether a relay gets only the origins in its filter (R10). It is `None` if the relay serves no filter.
+    pub is_edge: Option<bool>,
     pub parameters: Parameters,
 }
 
@@ -74,6 +77,7 @@ impl Hello {
             max_share_prefixes: None,
             reports_drains: false,
             accepts_token_refusal: false,
+            is_edge: None,
             parameters,
         }
     }
@@ -104,6 +108,7 @@ impl Hello {
         write_parameter(body, MAX_SHARE_PREFIXES, self.max_share_prefixes, Vec::write_u64);
         write_parameter(body, REPORTS_DRAINS, self.reports_drains.then_some(()), |_, ()| {});
         write_parameter(body, ACCEPTS_TOKEN_REFUSAL, self.accepts_token_refusal.then_some(()), |_, ()| {});
+        write_parameter(body, IS_EDGE, self.is_edge.map(u8::from), Vec::push);
         self.parameters.encode(body);
     }
 
@@ -133,6 +138,7 @@ impl Hello {
                 MAX_SHARE_PREFIXES => hello.max_share_prefixes = Some(value.read_u64()?),
                 REPORTS_DRAINS => hello.reports_drains = true,
                 ACCEPTS_TOKEN_REFUSAL => hello.accepts_token_refusal = true,
+                IS_EDGE => hello.is_edge = Some(value.read_bool("is_edge")?),
                 _ => return Ok(false),
             }
             Ok(true)

@@ -10,12 +10,14 @@ use trackmesh_trace::{Action, Client, Trace};
 
 /// The round trip of a link inside a region.
 const MIN_RTT: Duration = Duration::from_millis(1);
-const PROBE_PAYLOAD: [u8; 200] = [0; 200];
+const PROBE_BYTES: usize = 200;
 
 /// Relays have the same index in the world as in the trace.
 pub struct Mesh<'a> {
     pub world: World,
     pub has_cut_links: bool,
+    /// Each byte of the latest probe frames. A join also gets earlier ones.
+    pub probe_number: u8,
     trace: &'a Trace,
     publishers: Vec<NodeId>,
     subscribers: Vec<NodeId>,
@@ -53,7 +55,16 @@ impl<'a> Mesh<'a> {
                 edits[*subscriber].push(&prefixes[..]);
             }
         }
-        Self { world, has_cut_links: false, trace, publishers, subscribers, edits, tracks: BTreeMap::new() }
+        Self {
+            world,
+            has_cut_links: false,
+            probe_number: 0,
+            trace,
+            publishers,
+            subscribers,
+            edits,
+            tracks: BTreeMap::new(),
+        }
     }
 
     /// Creates every track and sets each subscriber's first interest set, all in one instant.
@@ -81,10 +92,13 @@ impl<'a> Mesh<'a> {
 
     /// Writes one frame to every track of a live publisher. Returns the expected number of deliveries.
     pub fn write_probe_frames(&mut self) -> usize {
+        self.probe_number += 1;
         self.tracks.retain(|_, (publisher, _)| self.world.has_process(*publisher));
         for &(publisher, track) in self.tracks.values() {
             self.world
-                .update_publisher(publisher, |core, now| core.write_frame(now, track, true, &PROBE_PAYLOAD))
+                .update_publisher(publisher, |core, now| {
+                    core.write_frame(now, track, true, &[self.probe_number; PROBE_BYTES])
+                })
                 .expect("no track ends");
         }
         let subscribers = self.subscribers.iter().filter(|node| self.world.has_process(**node));

@@ -11,18 +11,19 @@ use trackmesh_sim::{Observation, World, millis, seconds};
 use crate::mesh::Mesh;
 
 pub const TABLE_HEADER: &str = "\
-| Event | Last frame, ms | Last routing message, ms | Routing messages | Paths | Retractions | Claims | Routing MB | Control MB \
+| Event | Last frame, ms | Last routing message, ms | Routing messages | Paths | Retractions | Claims | Promotions | Routing MB | Control MB \
 | Busiest relay's CPU, ms | Longest call, ms | Calls over 2 ms |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|";
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|";
 
 /// Includes a redial, and the return of interest to a restarted relay (R7).
 const PHASE_DURATION: Duration = seconds(6);
 const SAMPLE_INTERVAL: Duration = millis(50);
-const COUNTERS: [&str; 6] = [
+const COUNTERS: [&str; 7] = [
     "routing_messages_sent",
     "path_updates_sent",
     "path_retractions_sent",
     "claim_updates_sent",
+    "edge_promotions",
     "routing_bytes_sent",
     "control_bytes_sent",
 ];
@@ -47,6 +48,7 @@ pub fn measure_call(call: &mut dyn FnMut()) -> u64 {
 #[derive(Default)]
 pub struct Phase {
     start: Timestamp,
+    probe_number: u8,
     frame_count: usize,
     gap_count: usize,
     last_frame_time: Timestamp,
@@ -66,10 +68,17 @@ impl Phase {
         let initial_totals = COUNTERS.map(|name| world.sum_relay_counter(name));
         let initial_times: Vec<_> = world.iter_relays().map(|relay| world.get_run_time(relay)).collect();
 
-        let phase = Self::run(world);
+        let phase = Self::run(world, mesh.probe_number);
 
-        let [message_count, path_count, retraction_count, claim_count, routing_bytes, control_bytes] =
-            std::array::from_fn(|index| world.sum_relay_counter(COUNTERS[index]) - initial_totals[index]);
+        let [
+            message_count,
+            path_count,
+            retraction_count,
+            claim_count,
+            promotion_count,
+            routing_bytes,
+            control_bytes,
+        ] = std::array::from_fn(|index| world.sum_relay_counter(COUNTERS[index]) - initial_totals[index]);
         let times =
             world.iter_relays().map(|relay| (world.get_run_time(relay) - initial_times[relay.0], relay));
         let (cpu_time, busiest_relay) = times.max().expect("the mesh has a relay");
@@ -77,7 +86,7 @@ impl Phase {
         let calls = relays.into_iter().map(|relay| (world.take_max_call_work(relay), relay));
         let (call_micros, slowest_relay) = calls.max().expect("the mesh has a relay");
         println!(
-            "| {name} | {} | {} | {message_count} | {path_count} | {retraction_count} | {claim_count} | {:.1} | {:.1} | {} ({}) | {:.1} ({}) | {} |",
+            "| {name} | {} | {} | {message_count} | {path_count} | {retraction_count} | {claim_count} | {promotion_count} | {:.1} | {:.1} | {} ({}) | {:.1} ({}) | {} |",
             phase.last_frame_time.duration_since(phase.start).as_millis(),
             phase.last_routing_time.duration_since(phase.start).as_millis(),
             routing_bytes as f64 / 1e6,
@@ -89,7 +98,8 @@ impl Phase {
             LONG_CALL_COUNT.take(),
         );
         let Self { frame_count, gap_count, .. } = phase;
-        if frame_count != expected_count || gap_count > 0 {
+        // A frame can overtake the removal of its prefix.
+        if frame_count < expected_count || gap_count > 0 {
             return Err(format!(
                 "{name}: {frame_count} frames and {gap_count} gaps, expected {expected_count} and 0"
             )
@@ -101,8 +111,8 @@ impl Phase {
         Ok(())
     }
 
-    fn run(world: &mut World) -> Self {
-        let mut phase = Self { start: world.now(), ..Self::default() };
+    fn run(world: &mut World, probe_number: u8) -> Self {
+        let mut phase = Self { start: world.now(), probe_number, ..Self::default() };
         let mut message_count = world.sum_relay_counter(COUNTERS[0]);
         while world.now() < phase.start + PHASE_DURATION {
             let deadline = world.now() + SAMPLE_INTERVAL;
@@ -120,7 +130,7 @@ impl Phase {
     fn count_deliveries(&mut self, world: &mut World) {
         while let Some((_, observation)) = world.poll_observation() {
             match observation {
-                Observation::Subscriber(Event::Frame(_)) => {
+                Observation::Subscriber(Event::Frame(frame)) if frame.payload[0] == self.probe_number => {
                     self.frame_count += 1;
                     self.last_frame_time = world.now();
                 }

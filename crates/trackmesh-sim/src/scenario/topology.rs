@@ -92,7 +92,7 @@ impl Topology {
             let cache_bytes = (has_tiny_caches && rng.bool()).then_some(MIN_CACHE_BYTES);
             let max_group_bytes =
                 (has_small_groups && rng.bool()).then(|| choose_item(rng, &[500, 4_000, 30_000]));
-            let transit_cost = choose_item(rng, &[0, 0, 0, 100]);
+            let transit_cost = choose_item(rng, &[0, 1_000, 0, 100]);
             let node = draw_node(rng, Role::Relay, format!("r{index}"));
             self.nodes.push(NodePlan { cache_bytes, max_group_bytes, transit_cost, ..node });
             // The parent links form a spanning tree, whose first `backbone_count` relays are the backbone.

@@ -26,6 +26,7 @@ mod diagnostics;
 mod dialling;
 mod distant_links;
 mod drains_during_breaks;
+mod edge_filters;
 mod edits;
 mod epoch_counts;
 mod epoch_expiry;

@@ -48,6 +48,20 @@ fn trace_follows_a_track_to_its_publisher_with_or_without_interest() {
 }
 
 #[test]
+fn trace_finds_an_origin_that_the_edge_has_not_requested() {
+    let hub = Relay::start("hub", &[]);
+    let [edge, venues @ ..] = ["edge", "venue-0", "venue-1"]
+        .map(|id| Relay::start_with_flags(id, &[&hub], &["--transit-cost", "1000"]));
+    // The edge has one of the two origins anyway, because it names the partition.
+    let tracks = [TRACK, "/cup/final/cam-1/720p"];
+    let _publishers = [0, 1].map(|index| spawn_synthetic_publisher(&[&venues[index]], &[tracks[index]]));
+    for (track, venue) in tracks.into_iter().zip(["venue-0", "venue-1"]) {
+        let trace = wait_for_diagnosis(&edge, track, "not_requested");
+        assert_eq!(list_hop_fields(&trace, "/relay"), json!(["edge", "hub", venue]));
+    }
+}
+
+#[test]
 fn trace_names_an_unknown_idle_or_ended_track() {
     let [origin, edge] = start_chain();
     let mut publisher = JsonPublisher::spawn(&[&origin], &["--name", "encoder"]);

@@ -9,6 +9,7 @@ mod queue;
 use crate::InterestClass;
 use crate::collections::HashMap;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use smallvec::SmallVec;
 
@@ -20,6 +21,7 @@ use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::routing::Router;
 use crate::slot::Slot;
+use crate::timer::Timer;
 use crate::{Prefix, Scope};
 
 /// The prefixes of one class.
@@ -30,6 +32,8 @@ pub(super) struct ClientDemand {
     priority_prefixes: BTreeSet<Prefix>,
     queues: HashMap<Slot, ChangeQueue>,
     claim_updates: BTreeMap<Scope, ClaimUpdate>,
+    /// The clients whose next addition waits for the answer to the router's filter (R10).
+    unresolved_clients: BTreeSet<Slot>,
 }
 
 #[derive(Debug, Default)]
@@ -46,6 +50,8 @@ pub(super) enum Expansion {
     BudgetSpent,
     /// An upstream has too many unanswered changes.
     Congested,
+    /// The neighbours have yet to send the origins of a prefix.
+    Unresolved,
     /// The demand would exceed `max_relay_entries`.
     Full,
 }
@@ -53,6 +59,26 @@ pub(super) enum Expansion {
 impl ClientDemand {
     pub fn remove_session(&mut self, slot: Slot) {
         self.queues.remove(&slot);
+        self.unresolved_clients.remove(&slot);
+    }
+
+    /// Lists the prefixes that the router's filter lacks for the client's queued additions.
+    pub fn list_unrequested_prefixes(&self, router: &Router, slot: Slot) -> Vec<Prefix> {
+        let mut prefixes = self.queues.get(&slot).map(ChangeQueue::summarise_additions).unwrap_or_default();
+        prefixes.retain(|prefix| !router.is_prefix_requested(prefix));
+        prefixes
+    }
+
+    /// Continues the expansions that have waited for the router's filter.
+    pub fn wake_unresolved_clients(&mut self, context: &mut Context) {
+        for slot in std::mem::take(&mut self.unresolved_clients) {
+            context.schedule_work(Timer::ClientDemand(slot));
+        }
+    }
+
+    /// Returns the first prefix of any client in `paths`.
+    pub fn find_first_prefix(&self, paths: &Range<Prefix>) -> Option<&Prefix> {
+        self.prefixes.range::<Prefix, _>(&paths.start..&paths.end).next().map(|(prefix, _)| prefix)
     }
 
     /// Returns the remote origins that a client's `prefix` expands to.
@@ -94,6 +120,10 @@ impl ClientDemand {
             }
             let client_count = self.prefixes.get(&prefix).map_or(0, |entry| entry.client_count);
             let scopes = match (change, client_count) {
+                (Change::Add, 0) if !router.is_prefix_resolved(&prefix) => {
+                    self.unresolved_clients.insert(slot);
+                    return Expansion::Unresolved;
+                }
                 (Change::Add, 0) => router
                     .find_origins(&prefix)
                     .into_iter()

@@ -9,6 +9,8 @@ use crate::{Prefix, Timestamp};
 
 /// A client that changes fewer than [`SLICE_LENGTH`] entries in this time never waits for an upstream.
 const PACING_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the changes of the router's filter for one edit.
+const MAX_LISTED_ADDITIONS: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct ChangeQueue {
@@ -29,6 +31,17 @@ impl ChangeQueue {
 
     pub fn count_prefixes(&self) -> usize {
         self.prefix_count
+    }
+
+    /// Lists prefixes that contain the queued additions: those themselves, unless they are many.
+    pub fn summarise_additions(&self) -> Vec<Prefix> {
+        let mut additions = self.additions.keys();
+        match additions.next().zip(additions.next_back()) {
+            Some((first, last)) if self.additions.len() > MAX_LISTED_ADDITIONS => {
+                vec![first.find_common_ancestor(last)]
+            }
+            _ => self.additions.keys().cloned().collect(),
+        }
     }
 
     /// A removal cancels a queued addition. An addition cancels nothing, because it has a new listing.

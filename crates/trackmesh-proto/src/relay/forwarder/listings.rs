@@ -37,6 +37,10 @@ impl Forwarder {
                 demand.expand_changes(context, &mut self.inbound_state, router, (slot, class), |prefix| {
                     added.push(prefix)
                 });
+            if expansion == Expansion::Unresolved {
+                let prefixes = demand.list_unrequested_prefixes(router, slot);
+                self.events.extend(prefixes.into_iter().map(ForwarderEvent::OriginsRequested));
+            }
             for prefix in added {
                 self.examine_listing(
                     context,
@@ -74,7 +78,7 @@ impl Forwarder {
             Expansion::Full if !self.refuse_client(None) => {
                 context.start_timer(Timer::Claims(scope), FULL_RETRY_INTERVAL)
             }
-            Expansion::Full | Expansion::BudgetSpent | Expansion::Congested => {}
+            Expansion::Full | Expansion::BudgetSpent | Expansion::Congested | Expansion::Unresolved => {}
         }
     }
 
@@ -96,7 +100,7 @@ impl Forwarder {
 
     fn schedule_expansion(&self, context: &mut Context, timer: Timer, expansion: Expansion) {
         match expansion {
-            Expansion::Finished => {}
+            Expansion::Finished | Expansion::Unresolved => {}
             Expansion::BudgetSpent => context.schedule_work(timer),
             Expansion::Congested | Expansion::Full => context.start_timer(timer, RETRY_INTERVAL),
         }

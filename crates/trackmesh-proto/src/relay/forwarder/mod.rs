@@ -8,6 +8,7 @@
 mod close;
 mod downstream;
 mod failover;
+mod filters;
 mod listings;
 mod overdue;
 mod publishers;
@@ -79,6 +80,8 @@ pub(super) enum ForwarderEvent {
     TrackChanged(TrackId),
     /// Every other origin has listed a prefix of this relay's own routes-only interest.
     WatchSynced(Prefix),
+    /// A client's prefix is outside the router's filter.
+    OriginsRequested(Prefix),
     /// The id may be reused after this.
     TrackFreed(TrackId),
     /// A publisher has announced a track whose first records its peers may have to fetch.

@@ -42,7 +42,7 @@ impl LocalWatch {
         let local_origin = forwarder.get_inbound_state().local_origin;
         if change == Change::Remove {
             self.unsynced_prefixes.remove(&prefix);
-        } else if router.has_other_origin(&prefix, local_origin) {
+        } else if !router.is_prefix_resolved(&prefix) || router.has_other_origin(&prefix, local_origin) {
             self.unsynced_prefixes.insert(prefix.clone(), Vec::new());
         }
         forwarder.change_local_watch(context, prefix, change);

@@ -354,7 +354,7 @@ impl Recalls {
             };
             self.add_request(context, (origin, Some(session)), request);
         }
-        self.outages.send_absence_gaps(node, forwarder, (session, prefix), absence);
+        self.outages.send_absence_gaps(node, forwarder, router, (session, prefix), absence);
     }
 
     pub fn remove_session(&mut self, session: SessionId) {
@@ -394,7 +394,7 @@ impl Recalls {
         router: &Router,
         origin_tracks: &OriginTracks,
     ) {
-        self.outages.send_gaps(node, forwarder);
+        self.outages.send_gaps(node, forwarder, router);
         self.report_changed_origins(node, forwarder);
         self.resume_requests(&mut node.context);
         self.remove_obsolete_recalls(node, forwarder, router);

@@ -75,3 +75,15 @@ fn restart_is_no_id_conflict_however_long_the_old_incarnation_appears_live() {
         assert_eq!(network.sum_metric("relay_id_clashes"), 0, "node {dead_node}, peer {peer}");
     }
 }
+
+#[test]
+fn edges_with_one_id_report_it_although_neither_requests_the_other() {
+    let mut network =
+        Network::with_ids(["edge", "hub-0", "hub-1", "edge"], &[(0, 1, 10), (1, 2, 10), (3, 2, 10)]);
+    (0..4).for_each(|node| network.add_track(node, &format!("/track-{node}")));
+    network.run_for(from_millis(10_000));
+    assert_eq!(
+        [0, 3].map(|node| super::get_metric(&network.nodes[node].router, "relay_id_conflicts")),
+        [1, 1]
+    );
+}

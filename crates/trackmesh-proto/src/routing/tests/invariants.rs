@@ -53,6 +53,36 @@ impl Network {
         }
     }
 
+    /// R10, R11: every relay has the claims of each origin that it requests and has links to, and a path to no other.
+    pub fn assert_requested_origins_are_reachable(&self) {
+        for (origin_node, source) in self.nodes.iter().enumerate() {
+            let claims = source.router.get_claims(source.origin).unwrap();
+            let is_origin = source.is_alive && !claims.is_empty();
+            let distances = if is_origin { self.compute_distances(origin_node) } else { BTreeMap::new() };
+            for (index, node) in
+                self.nodes.iter().enumerate().filter(|(index, node)| node.is_alive && *index != origin_node)
+            {
+                let (upstream, context) = (self.get_upstream(index, origin_node), (index, origin_node));
+                assert!(
+                    node.prefixes.iter().all(|prefix| node.router.is_prefix_resolved(prefix)),
+                    "{context:?}"
+                );
+                let is_requested = !node.router.is_edge()
+                    || claims.iter().any(|claim| node.prefixes.iter().any(|prefix| prefix.overlaps(claim)));
+                if !distances.contains_key(&index) {
+                    assert_eq!(upstream, Upstream::Unreachable, "{context:?}");
+                } else if is_requested {
+                    assert!(
+                        matches!(upstream, Upstream::Session(_)),
+                        "{context:?}: upstream is {upstream:?}"
+                    );
+                    assert_eq!(node.router.get_claims(source.origin), Some(claims), "{context:?}");
+                    assert!(node.router.get_partition() <= Some(source.origin), "{context:?}");
+                }
+            }
+        }
+    }
+
     fn find_next_hop(&self, node: usize, origin: OriginId) -> Option<usize> {
         let router = Some(&self.nodes[node].router).filter(|_| self.nodes[node].is_alive)?;
         let session = router.get_session(router.origins[router.origins.find(origin)?].next_hop?);

@@ -1,13 +1,14 @@
 //! Routers joined by FIFO links with a fixed delay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::{from_millis, get_metric, parse_path};
 use crate::budget::{Work, WorkBudget};
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::routing::{Router, RoutingEvent, Upstream};
-use crate::{OriginId, RelayConfig, SessionId, Timestamp};
+use crate::routing::transit::MIN_EDGE_TRANSIT_COST;
+use crate::routing::{Peer, Router, RoutingEvent, Upstream};
+use crate::{OriginId, Prefix, RelayConfig, SessionId, Timestamp};
 
 /// One relay process. A restart is a new node with the same relay id.
 pub struct Node {
@@ -15,6 +16,10 @@ pub struct Node {
     pub config: RelayConfig,
     pub origin: OriginId,
     pub is_alive: bool,
+    /// Those of its clients.
+    pub prefixes: BTreeSet<Prefix>,
+    /// Whether its `HELLO` has `is_edge`.
+    pub serves_filters: bool,
     next_step_at: Timestamp,
     pub events: Vec<RoutingEvent>,
     /// Each result of `get_upstream` after an `UpstreamChanged` event.
@@ -74,9 +79,10 @@ impl Network {
         network
     }
 
-    /// Adds a relay that does not advertise transit yet.
+    /// Adds a relay that does not advertise transit yet. It is an edge if `id` starts with `edge`.
     pub fn add_starting_node(&mut self, id: &str) -> usize {
-        let config = RelayConfig::new(id.parse().unwrap());
+        let transit_cost = if id.starts_with("edge") { MIN_EDGE_TRANSIT_COST } else { 0 };
+        let config = RelayConfig { transit_cost, ..RelayConfig::new(id.parse().unwrap()) };
         let origin = OriginId(fastrand::Rng::with_seed(self.nodes.len() as u64).u64(1..=OriginId::MAX.0));
         let router = Router::new(self.now, &config, origin);
         let (events, upstream_history) = Default::default();
@@ -85,6 +91,8 @@ impl Network {
             config,
             origin,
             is_alive: true,
+            prefixes: BTreeSet::new(),
+            serves_filters: true,
             next_step_at: self.now,
             events,
             upstream_history,
@@ -110,7 +118,14 @@ impl Network {
         });
         for (node, peer) in [(left, right), (right, left)] {
             let (id, origin) = (self.nodes[peer].config.id.clone(), self.nodes[peer].origin);
-            self.update_router(node, |router, now| router.add_neighbour(now, session, id, origin, cost));
+            let peer = Peer {
+                id,
+                origin,
+                is_edge: Some(self.nodes[peer].router.is_edge())
+                    .filter(|_| self.nodes[peer].serves_filters && self.nodes[node].serves_filters),
+                is_dialled: node == left,
+            };
+            self.update_router(node, |router, now| router.add_neighbour(now, session, peer, cost));
         }
         session
     }
@@ -163,6 +178,11 @@ impl Network {
         self.update_router(node, |router, now| _ = router.add_local_track(now, &parse_path(path)));
     }
 
+    pub fn request_prefix(&mut self, node: usize, prefix: &str) {
+        self.nodes[node].prefixes.insert(parse_path(prefix));
+        self.update_router(node, |router, now| router.request_prefix(now, &parse_path(prefix)));
+    }
+
     pub fn remove_track(&mut self, node: usize, path: &str) {
         self.update_router(node, |router, now| router.remove_local_track(now, &parse_path(path)));
     }
@@ -190,10 +210,16 @@ impl Network {
         update(&mut node.router, self.now);
         let mut budget = WorkBudget::with_steps(Work::Visit, self.max_step_count.unwrap_or(1 << 30));
         while budget.has_capacity() && node.router.run_step(self.now, &mut budget) {}
+        node.router.reconcile_edges(self.now);
         node.next_step_at = self.now + from_millis((!budget.has_capacity()).into());
         while let Some(event) = node.router.poll_event() {
             if let RoutingEvent::UpstreamChanged { origin } = event {
                 node.upstream_history.push((self.now, origin, node.router.get_upstream(origin)));
+            }
+            if event == RoutingEvent::FilterSweepDue {
+                node.router.sweep_filter(self.now, false, |paths| {
+                    node.prefixes.range::<Prefix, _>(&paths.start..&paths.end).next().cloned()
+                });
             }
             node.events.push(event);
         }

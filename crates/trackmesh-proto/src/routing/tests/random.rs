@@ -18,16 +18,26 @@ struct Run {
     rng: Rng,
     network: Network,
     max_link_cost: u32,
+    has_edges: bool,
     tracks: Vec<(usize, String)>,
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_edges: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
         let node_count = rng.usize(2..20);
-        let network = Network::with_ids((0..node_count).map(|index| format!("r{index}")), &[]);
-        let mut run =
-            Self { max_link_cost: rng.choice([1, 3, 100]).unwrap(), rng, network, tracks: Vec::new() };
+        let edge_count = if has_edges { rng.usize(1..=node_count) } else { 0 };
+        let ids =
+            (0..node_count).map(|index| format!("{}{index}", if index < edge_count { "edge" } else { "r" }));
+        let mut network = Network::with_ids(ids, &[]);
+        network.nodes[node_count - 1].serves_filters = edge_count == node_count || !seed.is_multiple_of(5);
+        let mut run = Self {
+            max_link_cost: rng.choice([1, 3, 100]).unwrap(),
+            has_edges,
+            rng,
+            network,
+            tracks: Vec::new(),
+        };
         run.network.max_step_count = (seed % 2 == 1).then_some(1);
         for _ in 0..node_count * run.rng.usize(1..4) {
             let node = run.choose_node();
@@ -51,6 +61,13 @@ impl Run {
 
     fn apply_random_change(&mut self) {
         let node = self.choose_node();
+        if self.has_edges && self.rng.u8(..3) == 0 {
+            if self.rng.bool() {
+                self.network.nodes[node].prefixes.clear();
+            }
+            let prefix: String = (0..self.rng.u8(1..4)).map(|_| format!("/{}", self.rng.u8(..4))).collect();
+            return self.network.request_prefix(node, &prefix);
+        }
         let session = self.rng.choice(0..self.network.links.len()).map(|index| SessionId(index as u64));
         match (self.rng.u8(..14), session) {
             (0, Some(session)) => self.network.close_link(session),
@@ -98,7 +115,10 @@ impl Run {
             }
         }
         self.network.run_for(STALL_RETURN_DELAY * 2 + from_millis(5_000));
-        self.network.assert_converged();
+        match self.has_edges {
+            true => self.network.assert_requested_origins_are_reachable(),
+            false => self.network.assert_converged(),
+        }
         stalled_links.into_iter().for_each(|link| self.network.close_link(link));
     }
 
@@ -109,8 +129,10 @@ impl Run {
             for gauge in ["origins", "claims", "claim_requests", "hop_lists"] {
                 assert_eq!(get_metric(&node.router, gauge), 0, "{gauge}");
             }
-            assert_eq!(node.router.count_synced_neighbours(), node.router.neighbours.len());
-            assert_eq!(node.router.poll_timeout(), Timestamp::MAX);
+            if !self.has_edges {
+                assert_eq!(node.router.count_synced_neighbours(), node.router.neighbours.len());
+                assert_eq!(node.router.poll_timeout(), Timestamp::MAX);
+            }
         }
     }
 }
@@ -121,14 +143,14 @@ fn converges_to_shortest_paths_without_loops_after_random_faults() {
     let seed_count = std::env::var("TRACKMESH_ROUTING_SEEDS").map_or(300, |text| text.parse().unwrap());
     let mut totals: BTreeMap<&str, u64> =
         Counter::VARIANTS.iter().map(|counter| (counter.into(), 0)).collect();
-    for seed in 0..seed_count {
+    for (seed, has_edges) in (0..seed_count).flat_map(|seed| [(seed, false), (seed, true)]) {
         let result = std::panic::catch_unwind(|| {
-            let mut run = Run::new(seed);
+            let mut run = Run::new(seed, has_edges);
             (0..5).for_each(|_| run.check_convergence_after_faults());
             run.check_state_is_freed();
             run.network
         });
-        let network = result.unwrap_or_else(|_| panic!("seed {seed} failed"));
+        let network = result.unwrap_or_else(|_| panic!("seed {seed} failed, `has_edges` is {has_edges}"));
         totals.iter_mut().for_each(|(name, total)| *total += network.sum_metric(name));
     }
     // Restarts are not id conflicts, and the runs have too few claims for a compaction.

@@ -6,7 +6,7 @@ use crate::routing::claims::MAX_CLAIMS;
 use crate::routing::hops::{HopList, HopTag};
 use crate::routing::message::{ClaimSuffix, Entry};
 use crate::routing::origin::MAX_ORIGINS;
-use crate::routing::{Router, Upstream};
+use crate::routing::{Peer, Router, Upstream};
 use crate::wire::{Reader, Writer};
 use crate::{CloseCode, OriginId, RelayConfig, SessionId, Timestamp};
 
@@ -16,7 +16,8 @@ const LOCAL_ORIGIN: OriginId = OriginId::MAX;
 
 fn add_neighbour(router: &mut Router, now: Timestamp, session: SessionId) {
     let id = format!("peer-{session}").parse().unwrap();
-    router.add_neighbour(now, session, id, OriginId(session.0 + 1), 10);
+    let peer = Peer { id, origin: OriginId(session.0 + 1), is_edge: Some(session.0 == 2), is_dialled: true };
+    router.add_neighbour(now, session, peer, 10);
 }
 
 fn build_router() -> Router {
@@ -29,6 +30,7 @@ fn build_router() -> Router {
 fn run_timeout(router: &mut Router, now: Timestamp) {
     router.handle_timeout(now);
     while router.run_step(now, &mut WorkBudget::default()) {}
+    router.reconcile_edges(now);
 }
 
 fn encode_entries(entries: &[Entry<'_>]) -> Vec<u8> {
@@ -119,7 +121,7 @@ fn path_through_the_receiver_withdraws_the_previous_path() {
 #[test]
 fn entries_around_an_unknown_one_apply() {
     let (mut router, [hops, path]) = (build_router(), build_path(ORIGIN, &[]));
-    assert_eq!(send_entries(&mut router, &[hops, Entry::Unknown { entry_type: 9 }, path]), Ok(()));
+    assert_eq!(send_entries(&mut router, &[hops, Entry::Unknown { entry_type: 200 }, path]), Ok(()));
     assert_eq!(router.get_origin_status(ORIGIN).unwrap().cost, Some(310));
 }
 

@@ -14,7 +14,12 @@ use crate::{OriginId, Prefix, PrefixGapReason, Timestamp};
 
 /// Returns the time on a clock whose zero precedes any event that a peer can report.
 pub(super) fn get_time(context: &Context) -> Timestamp {
-    context.now + Duration::from_micros(MAX_SEQ)
+    to_history_time(context.now)
+}
+
+/// Converts `time` on the relay's clock to that of [`get_time`].
+pub(super) fn to_history_time(time: Timestamp) -> Timestamp {
+    time + Duration::from_micros(MAX_SEQ)
 }
 
 /// Returns the shortest break that counts. A track stays announced for one `retention` after its end, and a break
@@ -26,7 +31,7 @@ pub(in crate::relay::recalls) fn get_min_break(context: &Context) -> Duration {
 #[derive(Debug, Default)]
 pub(super) struct OriginHistory {
     /// Contains every claim that the origin has had.
-    ancestor: Option<Prefix>,
+    pub ancestor: Option<Prefix>,
     /// The highest version of its claims (R5).
     claims_version: u64,
     /// Its claims at this relay's last outage of it. Without them, a gap names `ancestor`.
@@ -46,6 +51,8 @@ pub(super) struct OriginHistory {
     pub observed_until: Timestamp,
     /// The last break for which this relay has reported a gap. The end is [`Timestamp::MAX`] before the report.
     pub missed: Range<Timestamp>,
+    /// When an edge first heard of it. Its `observed_until` may then be that of its neighbours.
+    pub imported_at: Timestamp,
     /// When the gap is next evaluated.
     pub check_at: Option<Timestamp>,
 }
@@ -140,8 +147,11 @@ impl OriginHistory {
             if self.is_lost || self.reachable_since == Timestamp::ZERO {
                 self.claims_version = self.claims_version.max(expiry.claims_version);
             }
-            self.add_claim(&expiry.prefix);
             self.extend_lifetime(start..end);
+        }
+        // An edge gets only the claims of a lost origin that are in its filter.
+        if is_new || self.is_lost && self.reachable_since == Timestamp::ZERO {
+            self.add_claim(&expiry.prefix);
         }
         is_new
     }
@@ -222,6 +232,19 @@ impl OriginHistory {
     /// Returns whether this relay has reached it for the last `retention`.
     pub fn is_followed(&self, context: &Context) -> bool {
         self.is_reachable() && self.reachable_since + context.timers.retention < get_time(context)
+    }
+
+    /// Records that its process had stopped at `time`.
+    pub fn mark_stopped(&mut self, time: Timestamp) {
+        self.stopped_at = time;
+        // An edge that has asked for it during its outage has missed what it has published since.
+        if self.reachable_since == Timestamp::ZERO
+            && self.missed.is_empty()
+            && self.imported_at > Timestamp::ZERO
+            && self.imported_at < time
+        {
+            self.observed_until = self.observed_until.min(self.lifetime.end);
+        }
     }
 
     /// Returns whether it may hide tracks from this relay. Its path can arrive shortly before the `EXPIRY`.

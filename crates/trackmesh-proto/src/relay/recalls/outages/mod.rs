@@ -2,15 +2,16 @@
 //!
 //! Every time in this module is on the clock of [`get_time`].
 
+mod edges;
 mod history;
 mod reports;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use self::edges::ForgottenClaims;
 pub(super) use self::history::get_min_break;
 use self::history::{OriginHistory, get_time};
-use self::reports::flood_message;
 use super::{Gap, Recalls, find_demand_ancestor, send_prefix_gap};
 use crate::budget::Work;
 use crate::context::Context;
@@ -40,6 +41,7 @@ pub(super) struct Outages {
     absent_origins: BTreeMap<OriginId, Timestamp>,
     /// In the order in which they were forgotten. Some have returned, and some have no history.
     forgotten_origins: VecDeque<(OriginId, Timestamp)>,
+    forgotten_claims: ForgottenClaims,
     /// The latest time that has left `forgotten_origins`. A neighbour may still have that history.
     evicted_until: Timestamp,
     /// By relay id: the last process that has been a neighbour.
@@ -124,7 +126,7 @@ impl Outages {
         else {
             return false;
         };
-        history.stopped_at = get_time(context).saturating_sub(age);
+        history.mark_stopped(get_time(context).saturating_sub(age));
         self.check_stop(context, origin);
         self.histories[&origin].has_stopped(context)
     }
@@ -156,12 +158,21 @@ impl Outages {
             && router.get_claims(oldest).is_none()
             && !self.absent_origins.contains_key(&oldest)
         {
-            if let Some(check_at) = self.histories.remove(&oldest).and_then(|history| history.check_at) {
-                self.deadlines.remove(&(check_at, oldest));
-            }
+            self.remove_history(oldest);
             self.evicted_until = self.evicted_until.max(time);
         }
         self.forgotten_origins.push_back((origin, time));
+    }
+
+    /// Returns whether this relay's first links may still be bringing the histories of its partition.
+    fn is_young(&self, context: &Context) -> bool {
+        self.first_link_at.is_none_or(|time| get_time(context) <= time + context.timers.retention)
+    }
+
+    fn remove_history(&mut self, origin: OriginId) {
+        if let Some(check_at) = self.histories.remove(&origin).and_then(|history| history.check_at) {
+            self.deadlines.remove(&(check_at, origin));
+        }
     }
 
     fn find_forget_time(&self, origin: OriginId) -> Option<Timestamp> {
@@ -173,6 +184,16 @@ impl Outages {
         let Some(&Report::Partition(partition, time)) = self.reports.get(&session) else {
             return Timestamp::MAX;
         };
+        self.find_shared_until(context, partition, time)
+    }
+
+    /// Returns until when a peer that was in `partition` at `time` is known to have been in this relay's.
+    fn find_shared_until(
+        &self,
+        context: &Context,
+        partition: Option<OriginId>,
+        time: Timestamp,
+    ) -> Timestamp {
         let last_contact = partition.map_or(time, |origin| match self.histories.get(&origin) {
             Some(history) => history.extend_absence(time.min(history.get_last_contact(context))),
             None => self.find_forget_time(origin).unwrap_or_default(),
@@ -203,6 +224,7 @@ impl Outages {
         &self,
         node: &mut Node,
         forwarder: &Forwarder,
+        router: &Router,
         (session, prefix): (SessionId, &Prefix),
         absence: Duration,
     ) {
@@ -211,12 +233,15 @@ impl Outages {
         let times = (now.saturating_sub(absence), self.get_shared_until(context, session));
         // This relay knows nothing of the origins that were lost, or whose claims expired, before then.
         let limits = [
-            (now.duration_since(self.started_at), PrefixGapReason::OriginLost),
+            (now.duration_since(self.find_knowledge_start(router, prefix)), PrefixGapReason::OriginLost),
             (tombstone_duration, PrefixGapReason::Expired),
         ];
         let limits =
             limits.into_iter().filter(|(age, _)| absence > age.saturating_add(retention / 2).max(retention));
         let isolation = (now.duration_since(self.isolation_reported_at), PrefixGapReason::Expired);
+        // An edge has no history of the origins whose claims have left its filter.
+        let is_separated = router.is_edge() && !self.is_young(context) && times.1 + tombstone_duration < now;
+        let limits = limits.chain(is_separated.then_some((tombstone_duration, PrefixGapReason::Expired)));
         let limit = limits.chain((absence > isolation.0).then_some(isolation)).min_by_key(|limit| limit.0);
         let gap =
             limit.map(|(age, reason)| Gap { prefixes: vec![prefix.clone()], time: context.now, age, reason });
@@ -232,7 +257,7 @@ impl Outages {
     }
 
     /// Sends the gaps that are due, and drops the brief histories that nobody needs.
-    pub fn send_gaps(&mut self, node: &mut Node, forwarder: &Forwarder) {
+    pub fn send_gaps(&mut self, node: &mut Node, forwarder: &Forwarder, router: &Router) {
         let (now, mut subscribers) = (get_time(&node.context), None);
         while let Some(&(time, origin)) = self.deadlines.first() {
             let context = &mut node.context;
@@ -279,7 +304,8 @@ impl Outages {
                 && history.missed.end == now
                 && let Some(expiry) = history.build_expiry(context, origin)
             {
-                flood_message(node, None, &SessionMessage::Expiry(Expiry { is_missed: true, ..expiry }));
+                let message = SessionMessage::Expiry(Expiry { is_missed: true, ..expiry });
+                self.flood_message(node, router, None, origin, &message);
             }
             gaps.iter().for_each(|(session, gap)| send_prefix_gap(node, forwarder, *session, gap));
         }
@@ -301,12 +327,19 @@ impl Recalls {
                 let Some(history) = outages.histories.get_mut(&origin) else { return };
                 history.mark_unreachable(context, now);
                 if let Some(start) = outages.absent_origins.remove(&origin) {
+                    outages.forgotten_claims.insert(context, origin, &history.lost_claims);
                     if !history.has_stopped(context) {
                         outages.forget_origin(context, origin, start);
                     }
                     outages.deadlines.insert((now + context.timers.tombstone_duration, origin));
                     context.schedule_work(Timer::Recall);
                 }
+                outages.push_forgotten_origin(router, origin, now);
+            }
+            (Upstream::Unreachable, Some(_))
+                if router.is_origin_released(origin) && !outages.absent_origins.contains_key(&origin) =>
+            {
+                outages.remove_history(origin);
                 outages.push_forgotten_origin(router, origin, now);
             }
             (Upstream::Unreachable, Some(claims)) => {
@@ -322,9 +355,10 @@ impl Recalls {
                 }
             }
             (Upstream::Local | Upstream::Session(_), Some(claims)) => {
-                let history = outages.histories.entry(origin).or_default();
+                let history = outages.get_or_insert_history(context, router, origin);
                 let has_returned = history.was_reachable() && origin != inbound_state.local_origin;
                 history.mark_reachable(context, claims, router.get_claims_version(origin));
+                let history = &outages.histories[&origin];
                 outages.max_reachable_since = outages.max_reachable_since.max(history.reachable_since);
                 // Its return ends the wait, so that the check cannot mistake a later loss for this one.
                 let time = if history.missed.end == Timestamp::MAX { now } else { now + REPORT_DELAY };

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::history::{OriginHistory, get_time};
-use super::{Gap, REPORT_DELAY, Recalls, Report, send_prefix_gap};
+use super::history::get_time;
+use super::{Gap, Outages, REPORT_DELAY, Recalls, Report, send_prefix_gap};
 use crate::context::Context;
 use crate::node::Node;
 use crate::relay::forwarder::Forwarder;
@@ -16,12 +16,26 @@ use crate::{CloseCode, OriginId, Prefix, PrefixGapReason, SessionId, Timestamp};
 /// Beyond this many, `Outages::incarnations` keeps only those that are origins or neighbours.
 const MAX_INCARNATIONS: usize = 4096;
 
-/// Sends `message` to each neighbour but `sender`.
-pub(super) fn flood_message(node: &mut Node, sender: Option<SessionId>, message: &SessionMessage<'static>) {
-    for session in
-        node.sessions.iter().filter(|session| session.has_relay_peer() && Some(session.id) != sender)
-    {
-        node.context.send_message(session.id.into(), message.clone());
+impl Outages {
+    /// Sends `message` about `origin` to each neighbour but `sender`. A stub connects no relays, so it passes nothing on.
+    pub(super) fn flood_message(
+        &self,
+        node: &mut Node,
+        router: &Router,
+        sender: Option<SessionId>,
+        origin: OriginId,
+        message: &SessionMessage<'static>,
+    ) {
+        if router.is_stub() && sender.is_some() {
+            return;
+        }
+        for session in
+            node.sessions.iter().filter(|session| session.has_relay_peer() && Some(session.id) != sender)
+        {
+            if let Some(message) = self.filter_message(router, (session.id, origin), message) {
+                node.context.send_message(session.id.into(), message);
+            }
+        }
     }
 }
 
@@ -50,10 +64,13 @@ impl Recalls {
             }
             _ => {}
         }
-        for (&origin, history) in &self.outages.histories {
-            for message in history.iter_messages(&node.context, router, origin, joins_partition) {
-                node.context.send_message(session.into(), message);
-            }
+        self.send_histories(&mut node.context, router, session, joins_partition);
+        if let Some(isolation) = router.find_recent_isolation(node.now())
+            && self.outages.first_link_at.is_some()
+            && node.sessions[session.into()].get_peer().is_edge.is_some()
+        {
+            let (partition, age) = (isolation.partition, node.now().duration_since(isolation.started_at));
+            node.context.send_message(session.into(), SessionMessage::LastPartition { partition, age });
         }
         self.outages.first_link_at.get_or_insert(get_time(&node.context));
     }
@@ -123,11 +140,11 @@ impl Recalls {
         // On a new link, the message precedes the origin's path.
         if sender.is_some() && !outages.histories.contains_key(&origin) {
             outages.push_forgotten_origin(router, origin, Timestamp::ZERO);
-            outages.histories.insert(origin, OriginHistory::default());
+            outages.get_or_insert_history(&node.context, router, origin);
         }
         let history = outages.histories.get_mut(&origin);
         if history.is_some_and(|history| !std::mem::replace(&mut history.is_drained, true)) {
-            flood_message(node, sender, &SessionMessage::OriginDrain(origin));
+            outages.flood_message(node, router, sender, origin, &SessionMessage::OriginDrain(origin));
         }
     }
 
@@ -152,31 +169,53 @@ impl Recalls {
             && router.get_upstream(origin) != Upstream::Local
             && self.outages.record_stop(&mut node.context, origin, age)
         {
-            flood_message(node, sender, &SessionMessage::OriginStop { origin, age });
+            self.outages.flood_message(
+                node,
+                router,
+                sender,
+                origin,
+                &SessionMessage::OriginStop { origin, age },
+            );
         }
     }
 
     /// Handles `EXPIRY`, and passes it on if it is new.
     pub fn handle_expiry(&mut self, node: &mut Node, router: &Router, sender: SessionId, expiry: Expiry) {
+        // A neighbour that has just returned may have missed the origin alone, which a stub cannot verify.
+        let is_returning = node.now() <= node.sessions[sender.into()].opened_at + node.timers().retention;
+        let is_doubtful =
+            router.is_stub() && is_returning && router.find_recent_isolation(node.now()).is_none();
+        let expiry = Expiry { is_missed: expiry.is_missed && !is_doubtful, ..expiry };
         let (context, outages, origin) = (&mut node.context, &mut self.outages, expiry.origin);
         let (now, retention) = (get_time(context), context.timers.retention);
         let (end, is_known) = (now.saturating_sub(expiry.age), outages.histories.contains_key(&origin));
         if !is_known {
             // Transit shortens an age by less than `retention`.
-            if end <= outages.evicted_until + retention
+            let is_obsolete = end <= outages.evicted_until + retention
                 || expiry.lifetime.is_some()
                     && !expiry.is_missed
-                    && Some(end) <= outages.find_forget_time(origin)
-            {
+                    && Some(end) <= outages.find_forget_time(origin);
+            // An edge also removes the history of an origin that has left its filter.
+            if is_obsolete && !router.is_stub() {
                 return;
             }
             outages.push_forgotten_origin(router, origin, end);
         }
-        let history = outages.histories.entry(origin).or_default();
+        let is_young = outages.is_young(context);
+        outages.get_or_insert_history(context, router, origin);
+        let history = outages.histories.get_mut(&origin).expect("it was inserted");
+        let is_imported = now <= history.imported_at + retention;
+        if is_imported && expiry.is_missed && history.missed.is_empty() {
+            history.observed_until = Timestamp::ZERO;
+        }
+        let observed_until = history.observed_until;
         let is_new = history.merge_expiry(context, &expiry);
-        let is_young = outages.first_link_at.is_none_or(|time| now <= time + retention);
+        // The claims are new to an edge because its filter is, and not because it has missed them.
+        if !is_known && end <= observed_until {
+            history.observed_until = observed_until;
+        }
         // This relay may have started on the side that has missed the origin, or on that of the origin.
-        let is_new_miss = expiry.is_missed && is_young && history.missed.is_empty();
+        let is_new_miss = expiry.is_missed && (is_young || is_imported) && history.missed.is_empty();
         let is_longer_miss = expiry.is_missed && is_young && history.extend_crash_report(context);
         let is_unobserved = (is_new || is_new_miss) && history.is_unobserved(context);
         // A relay's first links bring the histories of its own partition, except for the old and brief ones.
@@ -190,6 +229,10 @@ impl Recalls {
             && (expiry.is_missed
                 || is_late
                 || history.may_have_expired_tombstones(context, outages.started_at));
+        // A filter that is extended later finds the origin by its claims, unless only this message has named it.
+        if is_missed && history.is_lost && history.lost_claims.is_empty() {
+            outages.forgotten_claims.insert(context, origin, history.ancestor.as_slice());
+        }
         if is_unobserved {
             let time = if is_missed { now } else { now + REPORT_DELAY };
             // A lost origin that returns within `retention` is recalled instead.
@@ -209,9 +252,11 @@ impl Recalls {
         if is_new || is_new_miss {
             // A sender that has started since cannot tell that it is on this side of the partition.
             let sender = (is_missed <= expiry.is_missed).then_some(sender);
-            flood_message(
+            outages.flood_message(
                 node,
+                router,
                 sender,
+                origin,
                 &SessionMessage::Expiry(Expiry { is_missed: is_missed || is_new_miss, ..expiry }),
             );
         }
