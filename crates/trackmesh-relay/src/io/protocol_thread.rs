@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use trackmesh_proto::{Endpoint, Timestamp};
 use trackmesh_service::log_limited;
-use trackmesh_transport::{read_clock, report_cpu_shortage};
+use trackmesh_transport::{get_current_core, read_clock, report_cpu_shortage};
 
 use super::balancer::{Balancer, BusyTimes, Move};
 use super::channel::MessageBatch;
@@ -173,6 +173,11 @@ impl ProtocolThread {
             if index == 0 || shard.session_count > 0 {
                 shard.is_barrier_pending = true;
                 shard.commands.push(Command::Barrier);
+                if index > 0
+                    && let Some(core) = get_current_core()
+                {
+                    shard.commands.push(Command::LeaveCore(core));
+                }
             }
         }
     }

@@ -9,7 +9,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use rustc_hash::FxHashMap;
 use trackmesh_proto::SessionId;
-use trackmesh_transport::{Connection, ReadStatus};
+use trackmesh_transport::{Connection, ReadStatus, leave_core};
 
 use super::channel::MessageBatch;
 use super::poller::Poller;
@@ -29,6 +29,8 @@ pub(super) enum Command {
     MarkAsLink(SessionId),
     /// Answered by [`Event::BarrierPassed`] once each socket that is readable now has had a turn.
     Barrier,
+    /// Has the core of the protocol thread, which a worker should not share.
+    LeaveCore(usize),
 }
 
 /// What a shard reports, in order.
@@ -154,6 +156,7 @@ impl Shard {
                 self.update_socket(id, |socket| socket.is_input_paused = is_paused)
             }
             Command::MarkAsLink(id) => self.update_socket(id, |socket| socket.is_link = true),
+            Command::LeaveCore(core) => leave_core(core),
             Command::Barrier => self.queue.push(Task::Barrier, Priority::Normal),
         });
     }
