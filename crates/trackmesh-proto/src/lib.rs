@@ -34,6 +34,7 @@ mod responder;
 mod routing;
 mod scope;
 mod session;
+mod shared_runs;
 mod slot;
 mod source;
 mod stall_detector;
@@ -59,6 +60,7 @@ pub use path::{Path, PathError, Prefix};
 pub use publisher::{PublishError, PublisherCore, PublisherHealth, TrackHandle, TrackOptions};
 pub use relay::{Authorizer, EXPIRY_CHECK_INTERVAL, Grant, RelayCore, TokenIdentity, TrackScan, TrackView};
 pub use scope::{InterestClass, Scope};
+pub use shared_runs::SharedRuns;
 pub use source::{DEFAULT_PRIORITY, Source, SourceHistory, check_source_priority};
 pub use store::CacheShortfall;
 pub use subscriber::{

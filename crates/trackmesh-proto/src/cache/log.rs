@@ -126,7 +126,7 @@ impl Log {
     /// Iterates over the cached group starts and the end record from `first_seq`, with their arrival times.
     pub fn iter_boundaries(&self, first_seq: Seq) -> impl Iterator<Item = (JoinPoint, Timestamp)> {
         let segments = self.segments.range(self.count_segments_through(first_seq).saturating_sub(1)..);
-        segments.flat_map(move |segment| segment.iter_boundaries(first_seq))
+        segments.flat_map(move |owned| owned.segment.iter_boundaries(first_seq))
     }
 
     /// Returns the last of the leading boundaries for which `is_match` holds. It searches only one segment.
@@ -135,7 +135,7 @@ impl Log {
         is_match: impl Fn(&(JoinPoint, Timestamp)) -> bool,
     ) -> Option<JoinPoint> {
         let first_boundaries =
-            self.segments.iter().filter_map(|segment| segment.iter_boundaries(Seq::ZERO).next());
+            self.segments.iter().filter_map(|owned| owned.segment.iter_boundaries(Seq::ZERO).next());
         let (start, _) = first_boundaries.take_while(&is_match).last()?;
         self.iter_boundaries(start.seq).take_while(&is_match).last().map(|(start, _)| start)
     }

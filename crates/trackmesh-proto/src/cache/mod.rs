@@ -16,4 +16,6 @@ pub(crate) use group_index::GroupIndex;
 pub(crate) use log::{Log, Retention};
 #[allow(unused_imports, reason = "for the pull of live records")]
 pub(crate) use reader::{LogReader, ReadStop};
-pub(crate) use segment::{CachedRecord, MAX_SEGMENT_BYTES, RecordRun, Segment, SegmentWriter, TrackStatus};
+pub(crate) use segment::{
+    CachedRecord, MAX_SEGMENT_BYTES, RecordRun, Segment, SegmentSlice, SegmentWriter, TrackStatus,
+};

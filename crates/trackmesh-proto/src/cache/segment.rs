@@ -64,11 +64,27 @@ pub(super) struct Stamp {
 /// A position in a segment.
 #[derive(Clone, Copy)]
 pub(crate) struct CachedRecord<'a> {
-    segment: &'a Segment,
+    segment: &'a Arc<Segment>,
     /// It ends with the entry of this record.
     entries: &'a [Entry],
     bytes: &'a [u8],
     is_boundary: bool,
+}
+
+/// Published bytes of a segment, which any thread can read.
+pub(crate) struct SegmentSlice {
+    segment: Arc<Segment>,
+    range: Range<usize>,
+}
+
+impl SegmentSlice {
+    pub fn count_bytes(&self) -> usize {
+        self.range.len()
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.segment.buffer.load_contents().bytes[self.range.clone()]
+    }
 }
 
 /// Consecutive encoded records.
@@ -248,8 +264,13 @@ impl Segment {
 
     /// Iterates over the `seq` and the arrival time of each record.
     pub fn iter_arrivals(&self) -> impl Iterator<Item = (Seq, Timestamp)> {
-        (0..self.count_records())
-            .map(|index| (self.first_seq + index as u64, self.get_by_index(index).get_arrival()))
+        let entries = self.buffer.load_contents().entries.iter().rev().zip(0..);
+        entries.map(|(entry, index)| (self.first_seq + index, self.get_arrival(*entry)))
+    }
+
+    #[inline]
+    fn get_arrival(&self, entry: Entry) -> Timestamp {
+        Timestamp::from_micros(self.first_arrival.as_micros() + u64::from(entry.arrival_ms) * 1000)
     }
 
     /// Returns whether any record starts a group or ends the track.
@@ -258,7 +279,10 @@ impl Segment {
     }
 
     /// Iterates over the group starts and the end record from `first_seq`, without visiting the other records.
-    pub(super) fn iter_boundaries(&self, first_seq: Seq) -> impl Iterator<Item = (JoinPoint, Timestamp)> {
+    pub(super) fn iter_boundaries(
+        self: &Arc<Self>,
+        first_seq: Seq,
+    ) -> impl Iterator<Item = (JoinPoint, Timestamp)> {
         let entries = self.buffer.load_contents().entries;
         let skipped_count = (first_seq.0.saturating_sub(self.first_seq.0) as usize).min(entries.len());
         let first_count = entries.get(entries.len() - skipped_count).map_or(0, |entry| entry.boundary_count);
@@ -330,7 +354,7 @@ impl Segment {
     }
 
     #[inline]
-    pub(super) fn get_by_index(&self, index: usize) -> CachedRecord<'_> {
+    pub(super) fn get_by_index<'a>(self: &'a Arc<Self>, index: usize) -> CachedRecord<'a> {
         let Contents { bytes, entries } = self.buffer.load_contents();
         let (entries, older_entries) = entries.split_at(entries.len() - index);
         let older_count = older_entries.first().map_or(0, |entry| entry.boundary_count);
@@ -339,7 +363,7 @@ impl Segment {
     }
 
     #[inline]
-    pub(super) fn get(&self, seq: Seq) -> Option<CachedRecord<'_>> {
+    pub(super) fn get(self: &Arc<Self>, seq: Seq) -> Option<CachedRecord<'_>> {
         self.seqs().contains(&seq).then(|| self.get_by_index((seq - self.first_seq) as usize))
     }
 }
@@ -362,6 +386,12 @@ impl<'a> CachedRecord<'a> {
         self.segment.prefetch_records(0, self.get_entry().offset.into());
     }
 
+    /// Returns `byte_count` bytes from the start of this record, which are those of a run from [`Self::get_run`].
+    pub fn share_bytes(self, byte_count: usize) -> SegmentSlice {
+        let start = usize::from(self.get_entry().offset);
+        SegmentSlice { segment: self.segment.clone(), range: start..start + byte_count }
+    }
+
     /// Returns whether the record starts a group or ends the track.
     #[inline]
     pub fn is_boundary(self) -> bool {
@@ -370,8 +400,7 @@ impl<'a> CachedRecord<'a> {
 
     #[inline]
     pub fn get_arrival(self) -> Timestamp {
-        let offset_micros = u64::from(self.get_entry().arrival_ms) * 1000;
-        Timestamp::from_micros(self.segment.first_arrival.as_micros() + offset_micros)
+        self.segment.get_arrival(self.get_entry())
     }
 
     #[inline]

@@ -201,7 +201,7 @@ macro_rules! implement_endpoint {
                     batch: &mut Vec<u8>,
                     max_bytes: usize,
                 ) -> OutputStatus {
-                    self.0.poll_output(now, session, batch, max_bytes)
+                    self.0.poll_output(now, session, &mut $crate::batch::Batch::new(batch, max_bytes))
                 }
 
                 fn poll_session_event(&mut self) -> Option<SessionEvent> {

@@ -26,17 +26,10 @@ impl<R: Role> Engine<R> {
     }
 
     /// Each step writes only while the batch has capacity, so a later part never overtakes an earlier one.
-    pub fn poll_output(
-        &mut self,
-        now: Timestamp,
-        id: SessionId,
-        bytes: &mut Vec<u8>,
-        max_bytes: usize,
-    ) -> OutputStatus {
+    pub fn poll_output(&mut self, now: Timestamp, id: SessionId, batch: &mut Batch<'_>) -> OutputStatus {
         let now = self.advance_clock(now);
         let Some(slot) = self.node.find_slot(id) else { return OutputStatus::Idle };
         self.node.context.budget = WorkBudget::default();
-        let batch = &mut Batch::new(bytes, max_bytes);
         let progress = self.node.sessions[slot].get_progress(now);
         batch.set_window(self.node.sessions[slot].send_window.get_batch_limits(progress));
         self.write_replies(slot, batch);

@@ -13,6 +13,8 @@ use super::poller::Notifier;
 
 const FULL_MESSAGE_COUNT: usize = 32;
 const FULL_PAYLOAD_BYTES: usize = 128 * 1024;
+/// Higher, because these bytes take no room in a CPU cache while they wait.
+const FULL_REFERENCED_BYTES: usize = 512 * 1024;
 
 /// Messages of type `M`, each with a payload that may be empty.
 pub(super) struct MessageBatch<M> {
@@ -20,11 +22,13 @@ pub(super) struct MessageBatch<M> {
     messages: Vec<(M, usize)>,
     /// A message's payload is appended before the message is pushed.
     pub payloads: Vec<u8>,
+    /// The bytes that the messages refer to, besides their payloads.
+    pub referenced_bytes: usize,
 }
 
 impl<M> Default for MessageBatch<M> {
     fn default() -> Self {
-        Self { messages: Vec::new(), payloads: Vec::new() }
+        Self { messages: Vec::new(), payloads: Vec::new(), referenced_bytes: 0 }
     }
 }
 
@@ -35,7 +39,9 @@ impl<M> MessageBatch<M> {
 
     /// Returns whether no further read or write should be added. Other messages always are.
     pub fn is_full(&self) -> bool {
-        self.messages.len() >= FULL_MESSAGE_COUNT || self.payloads.len() >= FULL_PAYLOAD_BYTES
+        self.messages.len() >= FULL_MESSAGE_COUNT
+            || self.payloads.len() >= FULL_PAYLOAD_BYTES
+            || self.referenced_bytes >= FULL_REFERENCED_BYTES
     }
 
     pub fn push(&mut self, message: M) {
@@ -49,6 +55,7 @@ impl<M> MessageBatch<M> {
             handle_message(message, &self.payloads[std::mem::replace(&mut start, end)..end]);
         }
         self.payloads.clear();
+        self.referenced_bytes = 0;
     }
 }
 

@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
 use trackmesh_proto::{
     CloseCode, CloseReason, Credential, Endpoint, OutputStatus, PeerKind, RelayCore, RelayId, SessionEvent,
-    SessionId, SessionOptions, Timestamp,
+    SessionId, SessionOptions, SharedRuns, Timestamp,
 };
 use trackmesh_transport::Connection;
 
@@ -206,13 +206,17 @@ impl Scheduler {
         };
         let output = &mut state.commands.payloads;
         let start = output.len();
-        session.has_output =
-            self.core.poll_output(now, id, output, start + session.batch_bytes) == OutputStatus::More;
+        let (status, runs) = match shard {
+            0 => (self.core.poll_output(now, id, output, start + session.batch_bytes), SharedRuns::default()),
+            _ => self.core.poll_shared_output(now, id, output, start + session.batch_bytes),
+        };
+        session.has_output = status == OutputStatus::More;
         (session.is_queued, session.has_backlog) = (false, session.has_output);
-        if let byte_count @ 1.. = output.len() - start {
+        if let byte_count @ 1.. = output.len() - start + runs.count_bytes() {
             session.pending_batch_count += 1;
             session.cost.add_transfer(now, byte_count);
-            state.commands.push(Command::Write(id));
+            state.commands.referenced_bytes += runs.count_bytes();
+            state.commands.push(Command::Write(id, runs));
         }
         session.schedule_output(id, &mut self.shards);
         self.collect_core_events(now);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use rustc_hash::FxHashMap;
-use trackmesh_proto::SessionId;
+use trackmesh_proto::{SessionId, SharedRuns};
 use trackmesh_transport::{Connection, ReadStatus, leave_core};
 
 use super::channel::MessageBatch;
@@ -23,8 +23,8 @@ pub(super) enum Command {
     Insert(SessionId, Socket),
     /// Answered by [`Event::Removed`].
     Remove(SessionId),
-    /// The payload is one batch. Answered by [`Event::Written`].
-    Write(SessionId),
+    /// The payload and the runs are one batch. Answered by [`Event::Written`].
+    Write(SessionId, SharedRuns),
     SetInputPaused(SessionId, bool),
     MarkAsLink(SessionId),
     /// Answered by [`Event::BarrierPassed`] once each socket that is readable now has had a turn.
@@ -109,13 +109,21 @@ pub(super) struct Shard {
     pub events: MessageBatch<Event>,
     entries: FxHashMap<SessionId, Entry>,
     queue: TurnQueue<Task>,
+    assembled_batch: Vec<u8>,
     started_at: Instant,
 }
 
 impl Shard {
     pub fn new() -> io::Result<Self> {
-        let (events, entries, queue) = Default::default();
-        Ok(Self { poller: Poller::new()?, events, entries, queue, started_at: Instant::now() })
+        let (events, entries, queue, assembled_batch) = Default::default();
+        Ok(Self {
+            poller: Poller::new()?,
+            events,
+            entries,
+            queue,
+            assembled_batch,
+            started_at: Instant::now(),
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -146,11 +154,18 @@ impl Shard {
         commands.drain(|command, payload| match command {
             Command::Insert(id, socket) => self.insert_socket(id, socket),
             Command::Remove(id) => self.remove_socket(id),
-            Command::Write(id) => {
+            Command::Write(id, runs) => {
+                let batch = if runs.is_empty() {
+                    payload
+                } else {
+                    self.assembled_batch.clear();
+                    runs.assemble_batch(payload, &mut self.assembled_batch);
+                    &self.assembled_batch
+                };
                 let entry = self.entries.get_mut(&id).expect("a command follows the session's `Insert`");
                 (entry.socket.blocked_batch_count, entry.is_writable) =
                     (entry.socket.blocked_batch_count + 1, false);
-                entry.socket.write_batch(id, payload, &mut self.events);
+                entry.socket.write_batch(id, batch, &mut self.events);
             }
             Command::SetInputPaused(id, is_paused) => {
                 self.update_socket(id, |socket| socket.is_input_paused = is_paused)
