@@ -1,7 +1,7 @@
-# 638: a live epoch is not started after a long cut of its publisher (open)
+# 638: a backup's frames for a stall exceed the subscriber's cache (open)
 
-- **Found by:** seed 731203, which passes at dc42c73.
-- **Symptom:** One publisher runs three epochs of a path behind a slow relay, and is cut off for 19 s. 10 s after its return, a subscriber still has no running epoch of that path.
-- **Cause:** Not diagnosed.
-- **Fix:** None tried. It is not known which fix caused it, so none was undone.
-- **Test:** `seeds::scenario_late_start_731203_passes` is expected to fail.
+- **Found by:** seed 731203, whose subscriber has a cache of 256 KiB.
+- **Symptom:** After a break that has hidden a stall, the backup's frames of that time come 5 s late, and most of them as a gap. The seed had two such stalls, so no live epoch had started after 10 s.
+- **Cause:** `try_replace_stall` switches to the backup and back in one step, and so waits until all its records are cached. They never are: each fetch evicts the previous one, 151 times in the seed, until the step is overdue.
+- **Not built:** Delivering the backup in parts needs fetches of a bounded size, and record sizes are unknown before they arrive. The seed itself passes since a source runs [one epoch of a path at a time](one-running-epoch.md), but two sources still show the cause.
+- **Test:** `late_epochs::backup_replaces_a_stall_that_exceeds_the_cache` is expected to fail.

@@ -96,35 +96,6 @@ fn scenario_late_start_701524_passes() {
     run_failing_scenarios(vec![load_failing_scenario("late-start-701524")]);
 }
 
-// Bug 234 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_silent_switch_713307_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("silent-switch-713307")]);
-}
-
-// Bug 256 is open. It shows with about one schedule of 60.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_late_join_731927_passes() {
-    let scenario = load_failing_scenario("late-join-731927");
-    run_failing_scenarios(Vec::from_iter((0..300).map(|seed| Scenario { seed, ..scenario.clone() })));
-}
-
-// Bug 633 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_repeated_bytes_736794_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("repeated-bytes-736794")]);
-}
-
-// Bug 638 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_late_start_731203_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("late-start-731203")]);
-}
-
 // A fetch races with the end of a hold, so the last action starts at several times.
 #[test]
 fn scenario_crossing_fetch_706017_passes() {

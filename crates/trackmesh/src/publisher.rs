@@ -65,7 +65,8 @@ impl Publisher {
         Ok(Self { driver: Arc::new(driver) })
     }
 
-    /// Starts and announces a new epoch of `path`.
+    /// Starts and announces a new epoch of `path`. A running epoch of that path and source ends first, and is still
+    /// delivered whole. Its handle then accepts no more frames.
     pub fn create_track(&self, path: Path) -> Result<TrackHandle, Error> {
         self.write_batch(|writer| writer.create_track(path))
     }

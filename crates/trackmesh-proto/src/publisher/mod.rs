@@ -89,7 +89,7 @@ impl PublisherCore {
         Self(Engine::new(node, publisher))
     }
 
-    /// Starts and announces a new epoch of `path`.
+    /// Starts and announces a new epoch of `path`. A running epoch of that path and source ends first (S1).
     pub fn create_track(&mut self, now: Timestamp, path: Path) -> Result<TrackHandle, PublishError> {
         self.create_track_with(now, path, TrackOptions::default())
     }
@@ -111,6 +111,9 @@ impl PublisherCore {
         }
         if self.0.role.get_tracks().has_epochs(&path, MAX_EPOCHS_PER_PATH) {
             return Err(PublishError::TooManyEpochs { track: path });
+        }
+        if let Some(id) = self.0.role.tracks.find_running_epoch(&path, options.source) {
+            self.end_track(now, TrackHandle { id, epoch: self.0.role.get_tracks()[id].epoch })?;
         }
         let id =
             self.0.update(now, |publisher, node| publisher.create_track(&mut node.context, path, options));

@@ -123,6 +123,15 @@ impl PublishedTracks {
         Source { priority, start_time: self.take_start_time(now), id: self.rng.u64(..) }
     }
 
+    /// Returns the epoch of `path` that `source`, or else the default source, has not ended.
+    pub fn find_running_epoch(&self, path: &Path, source: Option<Source>) -> Option<TrackId> {
+        let (store, source) = (&self.store, source.or(self.default_source)?);
+        store
+            .get_index()
+            .iter_epochs(path)
+            .find(|id| !store[*id].is_ended && store[*id].metadata.source == source)
+    }
+
     pub fn create_track(&mut self, context: &mut Context, path: Path, options: TrackOptions) -> TrackId {
         let source = options.source.or(self.default_source).unwrap_or_else(|| {
             let source = self.create_source(context.now, self.source_priority);

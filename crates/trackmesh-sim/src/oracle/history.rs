@@ -165,6 +165,14 @@ impl History {
             self.sources.push(SourceHistory::new(now, config));
             self.sources.len() - 1
         });
+        // A new epoch ends the running one of its path and source (S1).
+        let is_replaced = |id: &&TrackId| {
+            let other = &self.publications[id.0];
+            other.is_live() && other.source == source && other.source_rank.1 == source_id
+        };
+        if let Some(&previous) = self.by_path.get(path).and_then(|ids| ids.iter().rfind(is_replaced)) {
+            self.end_track(now, previous);
+        }
         self.by_path.entry(path.into()).or_default().push(track);
         assert!(self.by_epoch.insert(epoch, track).is_none(), "epoch {epoch} is used twice");
         self.publications.push(Publication {

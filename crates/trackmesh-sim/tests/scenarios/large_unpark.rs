@@ -1,6 +1,6 @@
 //! Covering thousands of parked epochs again. The world checks each batch against its size limit.
 
-use trackmesh_proto::{Event, PublisherCore, Timestamp, TrackHandle};
+use trackmesh_proto::{DEFAULT_PRIORITY, Event, PublisherCore, Timestamp, TrackHandle, TrackOptions};
 
 use crate::common::*;
 
@@ -9,6 +9,13 @@ const PATH_COUNT: usize = 128;
 fn start_epochs(core: &mut PublisherCore, now: Timestamp) -> Vec<TrackHandle> {
     let paths = (0..PATH_COUNT).map(|index| parse_path(&format_track_path("/league", index)));
     paths.map(|path| core.create_track(now, path).unwrap()).collect()
+}
+
+/// A source has one running epoch of a path, so each call uses a new source.
+fn start_concurrent_epochs(core: &mut PublisherCore, now: Timestamp) -> Vec<TrackHandle> {
+    let options = TrackOptions::default().with_source(Some(core.create_source(now, DEFAULT_PRIORITY)));
+    let paths = (0..PATH_COUNT).map(|index| parse_path(&format_track_path("/league", index)));
+    paths.map(|path| core.create_track_with(now, path, options).unwrap()).collect()
 }
 
 #[test]
@@ -21,7 +28,8 @@ fn link_survives_the_return_of_parked_epochs_while_new_ones_start() -> CheckResu
         let publisher = world.add_publisher("publisher", &[origin]);
         let subscriber = world.add_subscriber("subscriber", &[edge]);
         request_interest(world, subscriber, &["/league"]);
-        let tracks = Vec::from_iter((0..80).flat_map(|_| world.update_publisher(publisher, start_epochs)));
+        let tracks =
+            Vec::from_iter((0..80).flat_map(|_| world.update_publisher(publisher, start_concurrent_epochs)));
         world.run_for(seconds(2));
         request_interest(world, subscriber, &[]);
         world.run_for(millis(500));
@@ -36,7 +44,7 @@ fn link_survives_the_return_of_parked_epochs_while_new_ones_start() -> CheckResu
         world.pause_node(origin);
         request_interest(world, subscriber, &["/league"]);
         world.run_for(millis(delay_ms));
-        world.update_publisher(publisher, start_epochs);
+        world.update_publisher(publisher, start_concurrent_epochs);
         world.run_for(millis(20));
         world.resume_node(origin);
         let observations = collect_observations(world, seconds(1));

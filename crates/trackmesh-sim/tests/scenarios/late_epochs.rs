@@ -8,7 +8,7 @@ use crate::common::*;
 use crate::fixtures::*;
 use crate::grid::*;
 use crate::reception::*;
-use crate::source_switches::{MAIN, TwoSources, publish_camera};
+use crate::source_switches::{MAIN, TwoSources, check_continuity, publish_camera};
 
 const IDLE: TrackPattern = TrackPattern { max_frame_count: 1, ..TrackPattern::VIDEO };
 
@@ -36,6 +36,52 @@ fn clips_of_the_greater_source_interrupt_a_lesser_one() {
         finish_tracks(simulation)?;
         ensure!(list_starts(simulation, viewer, &tracks)?.iter().filter(|index| **index > 0).is_sorted());
         Reception::new(simulation, viewer, tracks[0])?.check_losses_reported()
+    });
+}
+
+#[test]
+fn new_epoch_ends_the_running_one_of_its_source_which_arrives_whole() {
+    run_cases([None, Some(Break::Silent), Some(Break::Reset)], |simulation, &kind| {
+        let TwoSources { main, edge, viewer, .. } = TwoSources::start(simulation, false)?;
+        let first_track = publish_camera(simulation, main);
+        simulation.run_for(seconds(1))?;
+        kind.inspect(|kind| kind.inject(&mut simulation.world, [edge, viewer]));
+        simulation.run_for(seconds(2))?;
+        let second_track = publish_camera(simulation, main);
+        simulation.run_for(seconds(2))?;
+        kind.inspect(|kind| kind.repair(&mut simulation.world, [edge, viewer]));
+        finish_tracks(simulation)?;
+        Reception::new(simulation, viewer, first_track)?.check_last_transition(&["finished"])?;
+        [first_track, second_track]
+            .into_iter()
+            .try_for_each(|track| Reception::new(simulation, viewer, track)?.check_complete())
+    });
+}
+
+// Bug 638 is open.
+#[test]
+#[should_panic(expected = "needless gap")]
+fn backup_replaces_a_stall_that_exceeds_the_cache() {
+    run_cases([Break::Silent, Break::Reset], |simulation, &kind| {
+        let TwoSources { main, backup, edge, .. } = TwoSources::start(simulation, false)?;
+        let mut config = ClientConfig::default();
+        config.limits.cache_bytes = 256 * 1024;
+        let viewer = simulation.world.add_node(NodeConfig::Subscriber(config));
+        simulation.world.add_link(viewer, edge, LinkConfig::default());
+        simulation.set_interest(viewer, &["/league"]);
+        simulation.run_for(seconds(1))?;
+        publish_camera(simulation, main);
+        let pattern = TrackPattern { group_frames: 10, ..TrackPattern::with_frame_bytes(8_000) };
+        simulation.publish_track(backup, CAMERA, pattern);
+        simulation.run_for(seconds(3))?;
+        kind.inject(&mut simulation.world, [edge, viewer]);
+        simulation.run_for(millis(500))?;
+        simulation.set_frozen(main, true);
+        simulation.run_for(seconds(3))?;
+        simulation.set_frozen(main, false);
+        simulation.run_for(seconds(2))?;
+        kind.repair(&mut simulation.world, [edge, viewer]);
+        check_continuity(simulation, viewer)
     });
 }
 

@@ -96,29 +96,6 @@ fn iter_backups(inbound_tracks: &InboundTracks, id: TrackId) -> impl Iterator<It
     })
 }
 
-/// Iterates over some earlier epochs of the source of track `id` that are still running. They share its stalls, so
-/// they are its backups only for a `period` before its start.
-fn iter_running_predecessors(
-    now: Timestamp,
-    inbound_tracks: &InboundTracks,
-    id: TrackId,
-    period: &Range<Timestamp>,
-) -> impl Iterator<Item = TrackId> {
-    let precedes_start = period.end <= now.saturating_sub(inbound_tracks[id].get_age(now));
-    let epochs = inbound_tracks
-        .get_store()
-        .get_index()
-        .iter_epochs(&inbound_tracks[id].path)
-        .take(MAX_SEARCHED_EPOCHS);
-    epochs.filter(move |other| {
-        precedes_start
-            && inbound_tracks[*other].metadata.source == inbound_tracks[id].metadata.source
-            && inbound_tracks[*other].get_rank() < inbound_tracks[id].get_rank()
-            && !inbound_tracks[*other].is_ended
-            && inbound_tracks.get_availability(*other) >= Availability::Stalled
-    })
-}
-
 impl Subscriber {
     /// Follows the return of the route or the source of the delivered epoch `id`.
     pub(super) fn start_stall_recovery(
@@ -471,13 +448,7 @@ impl Subscriber {
         id: TrackId,
         Stall { next_seq, period, excluded_ids, .. }: &Stall,
     ) -> Option<TrackId> {
-        let backups = iter_backups(inbound_tracks, id).chain(iter_running_predecessors(
-            now,
-            inbound_tracks,
-            id,
-            period,
-        ));
-        let backups = backups.filter(|other| {
+        let backups = iter_backups(inbound_tracks, id).filter(|other| {
             let (track, Some(subscription)) = (&inbound_tracks[*other], self.subscriptions.get(other)) else {
                 return false;
             };
