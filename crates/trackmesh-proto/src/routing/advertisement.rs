@@ -54,10 +54,15 @@ impl Router {
 
     /// Queues changed claims. The first claim also starts advertising the path, and the last ends it.
     pub(super) fn advertise_claims(&mut self, origin: OriginIndex, urgency: Urgency) {
-        let advertisement = self.get_advertisement(origin);
         self.neighbours.broadcast_output(origin, Flag::ClaimsDue, urgency, |_, neighbour| {
             neighbour.has_flag(origin, Flag::Advertised)
         });
+        self.reconcile_advertisements(origin, urgency);
+    }
+
+    /// Queues the path or its retraction for each neighbour for which R4 now gives a different result.
+    pub(super) fn reconcile_advertisements(&mut self, origin: OriginIndex, urgency: Urgency) {
+        let advertisement = self.get_advertisement(origin);
         self.neighbours.broadcast_output(origin, Flag::PathDue, urgency, |index, neighbour| {
             advertisement.is_inconsistent_with(index, neighbour)
         });

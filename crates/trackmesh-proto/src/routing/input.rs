@@ -155,6 +155,9 @@ impl Router {
         }
         let is_worse = previous.is_some_and(|previous| path.is_none_or(|path| path.cost > previous.cost));
         self.select_path(now, origin, Some(PathChange { neighbour, is_worse, has_new_hops: !has_same_hops }));
-        self.reconcile_advertisement(now, origin, neighbour);
+        match is_worse && self.has_hold_down(origin) {
+            true => self.delay_offer(now, origin, neighbour),
+            false => self.reconcile_advertisement(now, origin, neighbour),
+        }
     }
 }

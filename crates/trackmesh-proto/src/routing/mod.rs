@@ -8,6 +8,7 @@
 mod advertisement;
 mod claims;
 mod filter;
+mod hold_down;
 mod hops;
 mod id_conflict;
 mod input;
@@ -39,6 +40,7 @@ use std::collections::VecDeque;
 
 use self::claims::ClaimIndex;
 use self::filter::Filter;
+use self::hold_down::HoldDowns;
 use self::hops::{HopTable, HopTag};
 use self::id_conflict::IdConflictDetector;
 use self::local_claims::LocalClaims;
@@ -116,6 +118,7 @@ pub struct Router {
     stale_origins: StaleOrigins,
     /// The time of the last [`Self::handle_timeout`]. After a pause, its owner has dated the outages by then (L2).
     timeout_time: Timestamp,
+    hold_downs: HoldDowns,
     hop_table: HopTable,
     local_claims: LocalClaims,
     claim_index: ClaimIndex,
@@ -153,6 +156,7 @@ impl Router {
             reachable_origins: BTreeSet::new(),
             stale_origins: StaleOrigins::default(),
             timeout_time: Timestamp::ZERO,
+            hold_downs: HoldDowns::default(),
             hop_table: HopTable::default(),
             local_claims: LocalClaims::new(),
             claim_index: ClaimIndex::default(),
@@ -283,6 +287,7 @@ impl Router {
             .get_next_deadline()
             .min(self.neighbours.get_batch_deadline())
             .min(self.local_claims.deadline)
+            .min(self.hold_downs.get_deadline())
             .min(self.filter.get_deadline())
             .min(self.transit.get_deadline())
             .min(self.id_conflict_detector.deadline)

@@ -88,6 +88,10 @@ impl NeighbourTable {
         self.unfiltered.len() + self.edges_by_origin.get(&origin).map_or(0, Vec::len)
     }
 
+    pub fn count_unfiltered(&self) -> usize {
+        self.unfiltered.len()
+    }
+
     pub fn has_edges(&self) -> bool {
         self.unfiltered.len() < self.neighbours.len()
     }

@@ -6,6 +6,7 @@ use std::ops::{Index, IndexMut};
 use slab::Slab;
 
 use super::claims::ClaimList;
+use super::hold_down::HoldDownState;
 use super::neighbour_table::NeighbourIndex;
 use super::selection::EcmpSet;
 use super::upstream::{OriginTimer, UpstreamState};
@@ -52,6 +53,7 @@ pub struct Origin {
     pub is_penalised: bool,
     /// Whether it is penalised, or its selected path has a penalty or a draining relay.
     pub is_degraded: bool,
+    pub hold_down: HoldDownState,
     pub upstream: UpstreamState,
     timer: Option<OriginTimer>,
     deadline: Timestamp,
@@ -79,6 +81,7 @@ impl Origin {
             outbound_request_seqno: 0,
             is_penalised: false,
             is_degraded: false,
+            hold_down: HoldDownState::default(),
             upstream: UpstreamState::Unreachable,
             timer: None,
             deadline: Timestamp::MAX,

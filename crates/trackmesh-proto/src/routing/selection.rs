@@ -109,18 +109,22 @@ impl Router {
             change.is_some_and(|change| change.has_new_hops && Some(change.neighbour) == state.next_hop);
         let has_new_seqno = previous_seqno != state.seqno;
         let distance = selected.map(|candidate| candidate.distance);
-        if has_new_hops || (previous_next_hop, previous_distance) != (state.next_hop, distance) {
+        let has_changed =
+            has_new_hops || (previous_next_hop, previous_distance) != (state.next_hop, distance);
+        self.count_selection(now, origin, previous_next_hop);
+        let is_failover = change.is_none_or(|change| change.is_worse)
+            && previous_distance.is_some()
+            && distance >= previous_distance;
+        if has_changed && is_failover && self.has_hold_down(origin) {
+            self.delay_advertisement(now, origin, previous_distance != distance);
+        } else if has_changed {
             let is_no_worse = distance.is_some() && distance <= previous_distance;
-            self.advertise_path(
-                origin,
-                if is_no_worse { Urgency::Batched { now } } else { Urgency::Immediate },
-                previous_distance != distance,
-            );
+            let urgency = if is_no_worse { Urgency::Batched { now } } else { Urgency::Immediate };
+            self.advertise_path(origin, urgency, previous_distance != distance);
         }
         if has_new_seqno {
             self.advertise_seqno(origin);
         }
-        self.count_selection(now, origin, previous_next_hop);
         self.update_seqno_request(origin, cheapest);
         self.update_upstream(now, origin);
     }

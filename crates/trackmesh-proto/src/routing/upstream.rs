@@ -166,6 +166,7 @@ impl Router {
 
     fn is_origin_referenced(&self, origin: OriginIndex) -> bool {
         self.origins[origin].claims_source.is_some()
+            || self.origins[origin].hold_down.is_active()
             || self.neighbours.iter_related(origin).map(|index| &self.neighbours[index]).any(|neighbour| {
                 neighbour.get_path(origin).is_some() || neighbour.has_flag(origin, Flag::Queued)
             })

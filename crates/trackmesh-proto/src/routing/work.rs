@@ -77,7 +77,7 @@ impl Router {
             }
         } else if let Some((origin, timer)) = self.origins.pop_expired_timer(self.timeout_time) {
             self.handle_origin_timer(now, origin, timer);
-        } else {
+        } else if !self.finish_hold_down(self.timeout_time) {
             return false;
         }
         budget.spend(Work::Visit, 1);

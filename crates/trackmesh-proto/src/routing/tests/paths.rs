@@ -146,3 +146,60 @@ fn change_of_an_omitted_hop_is_not_advertised() {
     network.assert_converged();
     assert_eq!(get_metric(&network.nodes[5].router, "path_updates_sent"), initial_count);
 }
+
+/// Three regions of 10 peered cores, at 20, 40 and 60 ms from the origin. Each has a shorter link to the others.
+fn build_regions() -> Network {
+    let mut network = Network::with_ids((0..=30).map(|index| format!("r{index}")), &[]);
+    for node in 1..=30 {
+        let region = (node as u32 - 1) / 10;
+        network.add_link(
+            node,
+            0,
+            20 * (region + 1),
+            from_millis(u64::from(20 * (region + 1)) + node as u64 % 10),
+        );
+        for other in 1..node {
+            match region - (other as u32 - 1) / 10 {
+                0 => _ = network.add_link(node, other, 10, from_millis(1)),
+                distance if node % 10 == other % 10 => {
+                    _ = network.add_link(node, other, 25 * distance, from_millis(u64::from(30 * distance)))
+                }
+                _ => {}
+            }
+        }
+    }
+    network.add_track(0, "/track");
+    network.run_for(from_millis(5_000));
+    network
+}
+
+#[test]
+fn origin_death_behind_many_neighbours_sends_few_paths() {
+    let mut network = build_regions();
+    let initial_count =
+        network.sum_metric("path_updates_sent") - get_metric(&network.nodes[0].router, "path_updates_sent");
+    network.crash_node(0);
+    network.run_for(from_millis(2_000));
+    network.assert_converged();
+    let path_count = network.sum_metric("path_updates_sent")
+        - get_metric(&network.nodes[0].router, "path_updates_sent")
+        - initial_count;
+    assert!(
+        path_count < network.links.len() as u64 / 2,
+        "{path_count} paths on {} links",
+        network.links.len()
+    );
+}
+
+#[test]
+fn relay_with_many_neighbours_keeps_an_origin_that_only_one_of_them_still_reaches() {
+    let mut network = build_regions();
+    for index in 0..network.links.len() {
+        if network.links[index].nodes[1] == 0 && network.links[index].nodes[0] != 30 {
+            network.close_link(SessionId(index as u64));
+        }
+    }
+    network.run_for(from_millis(10_000));
+    network.assert_converged();
+    assert_eq!(network.sum_metric("origins_lost"), 0);
+}
