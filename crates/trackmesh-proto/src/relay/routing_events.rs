@@ -61,10 +61,11 @@ impl Relay {
         let context = &mut node.context;
         context.budget.spend(Work::Visit, 1);
         match event {
-            RoutingEvent::UpstreamChanged { origin } => self.follow_origin(context, origin, false),
-            RoutingEvent::ClaimsChanged { origin } | RoutingEvent::OriginForgotten { origin } => {
-                self.follow_origin(context, origin, true)
+            RoutingEvent::UpstreamChanged { origin } => self.follow_origin(context, origin, None),
+            RoutingEvent::ClaimsChanged { origin, retained_count } => {
+                self.follow_origin(context, origin, Some(retained_count))
             }
+            RoutingEvent::OriginForgotten { origin } => self.follow_origin(context, origin, Some(0)),
             RoutingEvent::SeqnoRequested { origin, session, seqno } => {
                 if self.can_be_secondary(origin, session) {
                     self.router.grant_seqno(context.now, origin, session, seqno);
@@ -98,10 +99,10 @@ impl Relay {
         }
     }
 
-    fn follow_origin(&mut self, context: &mut Context, origin: OriginId, has_new_claims: bool) {
+    fn follow_origin(&mut self, context: &mut Context, origin: OriginId, first_new_claim: Option<usize>) {
         context.budget.spend(Work::Change, 1);
         if origin != self.origin {
-            self.forwarder.follow_router(context, &self.router, origin, has_new_claims);
+            self.forwarder.follow_router(context, &self.router, origin, first_new_claim);
         }
         self.recalls.follow_router(context, &self.router, self.forwarder.get_inbound_state(), origin);
     }

@@ -99,9 +99,9 @@ impl Router {
         self.match_partition(index);
         let id = &self.neighbours[index].id;
         self.matcher.edges_by_id.insert(id.clone(), index);
-        let mut origins = self.origins.list_indexes();
-        origins.retain(|origin| self.origins[*origin].relay_id.as_ref() == Some(id));
-        origins.into_iter().for_each(|origin| self.match_origin(index, origin));
+        Vec::from_iter(self.origins.iter_incarnations(id))
+            .into_iter()
+            .for_each(|origin| self.match_origin(index, origin));
     }
 
     /// Discards the filter of a closed neighbour.
@@ -168,12 +168,24 @@ impl Router {
     /// Matches `origin` for each edge whose filter overlaps one of its last `claim_count` claims.
     pub(super) fn match_new_claims(&mut self, origin: OriginIndex, claim_count: usize) {
         let claims = self.origins[origin].claims.get_prefixes().iter().rev().take(claim_count);
-        let same_id_edge =
-            self.origins[origin].relay_id.as_ref().and_then(|id| self.matcher.edges_by_id.get(id)).copied();
-        for index in Vec::from_iter(
-            claims.flat_map(|claim| self.matcher.index.find_overlapping(claim)).chain(same_id_edge),
-        ) {
+        for index in Vec::from_iter(claims.flat_map(|claim| self.matcher.index.find_overlapping(claim))) {
             self.neighbours.visit_count += 1;
+            self.match_origin(index, origin);
+        }
+    }
+
+    /// Matches the new `origin` for the edge with its relay id, and for those that have an earlier process with that id.
+    /// It shows them that this one has stopped (D12).
+    pub(super) fn match_incarnation(&mut self, origin: OriginIndex) {
+        let Some(id) = &self.origins[origin].relay_id else { return };
+        let others = self.origins.iter_incarnations(id).filter(|other| *other != origin);
+        let edges = others.flat_map(|other| {
+            let neighbours = &self.neighbours;
+            neighbours
+                .iter_related(other)
+                .filter(move |index| neighbours[*index].has_flag(other, Flag::Matched))
+        });
+        for index in Vec::from_iter(edges.chain(self.matcher.edges_by_id.get(id).copied())) {
             self.match_origin(index, origin);
         }
     }

@@ -74,8 +74,8 @@ pub enum Upstream {
 pub enum RoutingEvent {
     /// The result of [`Router::get_upstream`] changed.
     UpstreamChanged { origin: OriginId },
-    /// The result of [`Router::get_claims`] changed.
-    ClaimsChanged { origin: OriginId },
+    /// The result of [`Router::get_claims`] changed. Unless `retained_count` is 0, claims were only appended to that many.
+    ClaimsChanged { origin: OriginId, retained_count: usize },
     /// An unreachable origin was removed, together with its claims.
     OriginForgotten { origin: OriginId },
     /// `session` asks for `seqno` in order to use this relay as a secondary upstream. See [`Router::grant_seqno`].
@@ -345,9 +345,11 @@ impl Router {
         self.origins.find(origin).is_some_and(|origin| self.is_outside_filter(origin))
     }
 
-    /// Returns the id of the relay that is the known `origin`.
-    pub fn get_relay_id(&self, origin: OriginId) -> Option<&RelayId> {
-        self.origins[self.origins.find(origin)?].relay_id.as_ref()
+    /// Iterates over the other known origins with the relay id of `origin`.
+    pub fn iter_other_incarnations(&self, origin: OriginId) -> impl Iterator<Item = OriginId> {
+        let relay_id = self.origins.find(origin).and_then(|index| self.origins[index].relay_id.as_ref());
+        let indexes = relay_id.into_iter().flat_map(|id| self.origins.iter_incarnations(id));
+        indexes.map(|index| self.origins[index].id).filter(move |other| *other != origin)
     }
 
     /// Returns whether the neighbour on `session` is usable and has a path to `origin`.

@@ -18,7 +18,7 @@ pub const MAX_ORIGINS: usize = 65_536;
 
 pub struct Origin {
     pub id: OriginId,
-    /// Arrives with the first claims.
+    /// Arrives with the first claims. See [`OriginTable::set_relay_id`].
     pub relay_id: Option<RelayId>,
     pub claims: ClaimList,
     /// The neighbour that has been asked for newer claims.
@@ -113,17 +113,22 @@ impl OriginIndex {
 pub struct OriginTable {
     origins: Slab<Origin>,
     indexes: HashMap<OriginId, OriginIndex>,
+    by_relay_id: BTreeSet<(RelayId, OriginIndex)>,
     deadlines: BTreeSet<(Timestamp, OriginIndex)>,
     next_deadline: Timestamp,
 }
 
 impl OriginTable {
     pub fn new(local_id: OriginId, relay_id: RelayId) -> Self {
-        let local =
-            Origin { relay_id: Some(relay_id), upstream: UpstreamState::Local, ..Origin::new(local_id) };
+        let local = Origin {
+            relay_id: Some(relay_id.clone()),
+            upstream: UpstreamState::Local,
+            ..Origin::new(local_id)
+        };
         Self {
             origins: Slab::from_iter([(OriginIndex::LOCAL.to_key(), local)]),
             indexes: HashMap::from_iter([(local_id, OriginIndex::LOCAL)]),
+            by_relay_id: BTreeSet::from([(relay_id, OriginIndex::LOCAL)]),
             deadlines: BTreeSet::new(),
             next_deadline: Timestamp::MAX,
         }
@@ -158,10 +163,22 @@ impl OriginTable {
         Ok(index)
     }
 
+    pub fn set_relay_id(&mut self, index: OriginIndex, relay_id: RelayId) {
+        self.by_relay_id.insert((relay_id.clone(), index));
+        self[index].relay_id = Some(relay_id);
+    }
+
+    /// Iterates over the processes that have had `relay_id`.
+    pub fn iter_incarnations(&self, relay_id: &RelayId) -> impl Iterator<Item = OriginIndex> {
+        let entries = self.by_relay_id.range((relay_id.clone(), OriginIndex::LOCAL)..);
+        entries.take_while(move |(id, _)| id == relay_id).map(|(_, index)| *index)
+    }
+
     pub fn remove(&mut self, index: OriginIndex) -> Origin {
         self.stop_timer(index);
         let origin = self.origins.remove(index.to_key());
         self.indexes.remove(&origin.id);
+        origin.relay_id.clone().map(|relay_id| self.by_relay_id.remove(&(relay_id, index)));
         origin
     }
 

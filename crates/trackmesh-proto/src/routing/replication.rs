@@ -121,8 +121,10 @@ impl Router {
         if state.relay_id.is_none() {
             let to_reason =
                 |error: RelayIdError| CloseReason::new(CloseCode::MalformedMessage, error.to_string());
-            state.relay_id = Some(suffix.relay_id.parse().map_err(to_reason)?);
+            self.origins.set_relay_id(origin, suffix.relay_id.parse().map_err(to_reason)?);
+            self.match_incarnation(origin);
         }
+        let state = &mut self.origins[origin];
         if !is_same_list {
             state.claims.clear(origin, &mut self.claim_index, suffix.base);
         }
@@ -181,7 +183,9 @@ impl Router {
     }
 
     fn propagate_claims(&mut self, now: Timestamp, origin: OriginIndex, added_count: usize) {
-        self.events.push_back(RoutingEvent::ClaimsChanged { origin: self.origins[origin].id });
+        let state = &self.origins[origin];
+        let retained_count = state.claims.get_prefixes().len() - added_count;
+        self.events.push_back(RoutingEvent::ClaimsChanged { origin: state.id, retained_count });
         let urgency = self.claim_pacer.admit_change(now);
         self.advertise_claims(origin, urgency);
         self.match_new_claims(origin, added_count);

@@ -12,6 +12,7 @@ use crate::{Path, Prefix, PrefixSet, Scope};
 
 #[derive(Debug)]
 pub(super) struct ClaimUpdate {
+    /// Those that have been appended, or all of a new list.
     claims: PrefixSet,
     /// The prefixes in these ranges overlap a claim. Those of the newest claim come last, and go first.
     claimed_paths: Vec<Range<Path>>,
@@ -23,12 +24,20 @@ pub(super) struct ClaimUpdate {
 }
 
 impl ClientDemand {
-    /// Starts an update for the `claims` of `origin`, oldest first. Returns whether it needs [`Self::expand_claims`].
-    pub fn set_claims(&mut self, context: &mut Context, scope: Scope, claims: &[Prefix]) -> bool {
+    /// Starts an update for the `claims` of the origin in `scope`, oldest first. Unless `first_new_claim` is 0, they have
+    /// only grown from that index. Returns whether it needs [`Self::expand_claims`].
+    pub fn set_claims(
+        &mut self,
+        context: &mut Context,
+        scope: Scope,
+        claims: &[Prefix],
+        first_new_claim: usize,
+    ) -> bool {
         if self.prefixes.is_empty() {
             self.claim_updates.remove(&scope);
             return false;
         }
+        let claims = claims.get(first_new_claim..).unwrap_or_default();
         context.budget.spend(Work::Visit, claims.len());
         let mut claimed_paths = Vec::new();
         for claim in claims {
@@ -39,9 +48,23 @@ impl ClientDemand {
             }
         }
         claimed_paths.dedup();
-        let (claims, unverified_paths) = (claims.iter().cloned().collect(), Prefix::root().to_range());
-        let priority_paths = claimed_paths.clone();
-        let update = ClaimUpdate { claims, claimed_paths, priority_paths, unverified_paths, change_count: 0 };
+        let all_paths = Prefix::root().to_range();
+        let update = self.claim_updates.remove(&scope).filter(|_| first_new_claim > 0);
+        let mut update = update.unwrap_or_else(|| ClaimUpdate {
+            claims: PrefixSet::new(),
+            claimed_paths: Vec::new(),
+            priority_paths: Vec::new(),
+            // An appended claim removes no demand.
+            unverified_paths: if first_new_claim == 0 {
+                all_paths
+            } else {
+                all_paths.end.clone()..all_paths.end
+            },
+            change_count: 0,
+        });
+        claims.iter().for_each(|claim| _ = update.claims.insert(claim.clone()));
+        update.priority_paths.extend_from_slice(&claimed_paths);
+        update.claimed_paths.extend(claimed_paths);
         self.claim_updates.insert(scope, update);
         true
     }
@@ -54,7 +77,7 @@ impl ClientDemand {
         updates.map(|(scope, _)| *scope).find(|scope| self.get_scopes(prefix).binary_search(scope).is_err())
     }
 
-    /// Returns the claims of the origin in `scope`, while their update is in progress.
+    /// Returns the new claims of the origin in `scope`, while their update is in progress.
     pub fn get_updated_claims(&self, scope: Scope) -> Option<&PrefixSet> {
         self.claim_updates.get(&scope).map(|update| &update.claims)
     }

@@ -31,14 +31,15 @@ fn is_listing_slow(requester: &Requester) -> bool {
 }
 
 impl Forwarder {
-    /// Follows the router's decisions for the remote `origin`.
+    /// Follows the router's decisions for the remote `origin`. With `first_new_claim`, its claims have changed from that index.
     pub fn follow_router(
         &mut self,
         context: &mut Context,
         router: &Router,
         origin: OriginId,
-        has_new_claims: bool,
+        first_new_claim: Option<usize>,
     ) {
+        let has_new_claims = first_new_claim.is_some();
         if has_new_claims {
             self.shared_claims.update_origin(context, router, &self.inbound_state.store, origin);
         }
@@ -64,11 +65,12 @@ impl Forwarder {
             }
             self.handle_upstream_events(context);
             self.advance_handover(context, scope);
-            if has_new_claims
+            if let Some(first_new_claim) = first_new_claim
                 && self.client_demands.entry(class).or_default().set_claims(
                     context,
                     scope,
                     router.get_claims(origin).unwrap_or_default(),
+                    first_new_claim,
                 )
             {
                 self.expand_claims(context, scope);

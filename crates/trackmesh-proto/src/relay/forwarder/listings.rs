@@ -62,11 +62,9 @@ impl Forwarder {
             ancestor = Some(prefix.find_common_ancestor(ancestor.as_ref().unwrap_or(prefix)));
         });
         if let Some(claims) = claims.filter(|_| ancestor.is_some()) {
-            self.inbound_state
-                .new_claims
-                .entry(scope)
-                .or_insert(NewClaims { claims: PrefixSet::default(), received_at: context.now })
-                .claims = claims;
+            let new_claims = NewClaims { claims: PrefixSet::default(), received_at: context.now };
+            let new_claims = self.inbound_state.new_claims.entry(scope).or_insert(new_claims);
+            claims.iter().for_each(|claim| _ = new_claims.claims.insert(claim.clone()));
             context.timer_table.set_if_earlier(Timer::NewClaims, context.now + NEW_CLAIMS_INTERVAL);
         }
         if let Some((origin, prefix)) = scope.get_origin().zip(ancestor).filter(|_| scope.has_records()) {

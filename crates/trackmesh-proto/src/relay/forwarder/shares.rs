@@ -163,7 +163,7 @@ impl Forwarder {
                 }
             }
         }
-        self.follow_router(context, router, origin, false);
+        self.follow_router(context, router, origin, None);
     }
 
     /// Gives a class that has come into use the assignments that the others have.

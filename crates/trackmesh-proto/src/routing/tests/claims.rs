@@ -98,7 +98,7 @@ fn new_claim_takes_the_one_way_delay_and_does_not_resend_the_list() {
         network.run_for(from_millis(2));
         network.assert_converged();
         assert!(network.sum_metric("routing_bytes_sent") - initial_bytes < 120);
-        let expected = RoutingEvent::ClaimsChanged { origin: network.nodes[0].origin };
+        let expected = RoutingEvent::ClaimsChanged { origin: network.nodes[0].origin, retained_count: index };
         assert!(network.nodes.iter().all(|node| node.events.contains(&expected)));
         network.run_for(from_millis(100));
     }

@@ -33,8 +33,6 @@ pub(super) struct Outages {
     started_at: Timestamp,
     first_link_at: Option<Timestamp>,
     histories: BTreeMap<OriginId, OriginHistory>,
-    /// The latest `OriginHistory::reachable_since`.
-    max_reachable_since: Timestamp,
     /// Each `OriginHistory::check_at`, and the times at which a brief history may be dropped.
     deadlines: BTreeSet<(Timestamp, OriginId)>,
     /// The unreachable origins that the router still has claims of, each with the start of its outage.
@@ -143,13 +141,9 @@ impl Outages {
         let since = get_time(context)
             .saturating_sub(get_min_break(context))
             .max(self.histories[&origin].reachable_since);
-        let is_successor =
-            |other| router.get_relay_id(other).is_some_and(|id| Some(id) == router.get_relay_id(origin));
-        since < self.max_reachable_since
-            && self
-                .histories
-                .iter()
-                .any(|(other, history)| since < history.reachable_since && is_successor(*other))
+        let mut histories =
+            router.iter_other_incarnations(origin).filter_map(|other| self.histories.get(&other));
+        histories.any(|history| since < history.reachable_since)
     }
 
     fn push_forgotten_origin(&mut self, router: &Router, origin: OriginId, time: Timestamp) {
@@ -358,19 +352,16 @@ impl Recalls {
                 let history = outages.get_or_insert_history(context, router, origin);
                 let has_returned = history.was_reachable() && origin != inbound_state.local_origin;
                 history.mark_reachable(context, claims, router.get_claims_version(origin));
-                let history = &outages.histories[&origin];
-                outages.max_reachable_since = outages.max_reachable_since.max(history.reachable_since);
                 // Its return ends the wait, so that the check cannot mistake a later loss for this one.
                 let time = if history.missed.end == Timestamp::MAX { now } else { now + REPORT_DELAY };
                 if history.check_at > Some(time) {
                     outages.schedule_check(context, origin, time, None);
                 }
                 // Its neighbours may have restarted too, and then send no `ORIGIN_STOP`.
-                let is_replaced = |other: &OriginId| {
-                    *other != origin && router.get_relay_id(*other) == router.get_relay_id(origin)
-                };
-                for other in Vec::from_iter(outages.absent_origins.keys().copied().filter(is_replaced)) {
-                    outages.record_stop(context, other, Duration::ZERO);
+                for other in router.iter_other_incarnations(origin) {
+                    if outages.absent_origins.contains_key(&other) {
+                        outages.record_stop(context, other, Duration::ZERO);
+                    }
                 }
                 if let Some(start) = outages.absent_origins.remove(&origin) {
                     self.recall_origin(context, inbound_state, origin, now.duration_since(start));
