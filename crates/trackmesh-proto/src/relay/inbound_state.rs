@@ -45,7 +45,7 @@ pub(super) struct InboundState {
     pub is_held: TrackColumn<bool>,
     /// Since when each scope's failover has lasted for longer than the pending timeout (E7).
     pub overdue_scopes: BTreeMap<Scope, Timestamp>,
-    pub new_claims: super::new_claims::NewClaimsByScope,
+    pub new_claims: super::new_claims::NewClaims,
 }
 
 /// An active route from a publisher, or from its origin's upstream.

@@ -7,14 +7,13 @@ use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::client_demand::Expansion;
 use crate::relay::listing_waits::ListingKey;
-use crate::relay::new_claims::NewClaims;
 use crate::responder::TrackProvider;
 use crate::routing::Router;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::TrackId;
 use crate::timer::Timer;
-use crate::{Path, Prefix, PrefixSet, Scope};
+use crate::{Path, Prefix, Scope};
 
 /// How often an expansion that waits for an upstream, or for free entries, is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -62,9 +61,7 @@ impl Forwarder {
             ancestor = Some(prefix.find_common_ancestor(ancestor.as_ref().unwrap_or(prefix)));
         });
         if let Some(claims) = claims.filter(|_| ancestor.is_some()) {
-            let new_claims = NewClaims { claims: PrefixSet::default(), received_at: context.now };
-            let new_claims = self.inbound_state.new_claims.entry(scope).or_insert(new_claims);
-            claims.iter().for_each(|claim| _ = new_claims.claims.insert(claim.clone()));
+            self.inbound_state.new_claims.insert(context.now, scope, &claims);
             context.timer_table.set_if_earlier(Timer::NewClaims, context.now + NEW_CLAIMS_INTERVAL);
         }
         if let Some((origin, prefix)) = scope.get_origin().zip(ancestor).filter(|_| scope.has_records()) {
@@ -145,7 +142,7 @@ impl Forwarder {
 
     /// Examines the listings within `prefix` that wait for `origin`.
     pub(super) fn release_listings(&mut self, context: &mut Context, scope: Scope, prefix: &Prefix) {
-        if scope.iter_enclosing().any(|scope| self.inbound_state.new_claims.contains_key(&scope)) {
+        if scope.iter_enclosing().any(|scope| self.inbound_state.new_claims.contains_scope(scope)) {
             self.retry_deferred_announcements(context);
         }
         if scope.iter_enclosing().filter(|scope| self.listing_waits.release(*scope, prefix)).count() > 0 {

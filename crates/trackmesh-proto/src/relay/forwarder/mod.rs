@@ -116,7 +116,7 @@ impl Forwarder {
             stall_detector,
             is_held,
             overdue_scopes,
-            new_claims: BTreeMap::new(),
+            new_claims: Default::default(),
         };
         let (fan_out, client_demands, edit_parameters, listing_waits, quotas, closed_responders, events) =
             Default::default();
