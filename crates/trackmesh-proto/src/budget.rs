@@ -1,7 +1,19 @@
 //! The one bound on the work of a call. Whatever grows with a table is done in slices, and continues
 //! in a later call once the budget is spent, so that no session delays another for long.
 
+use std::cell::Cell;
 use std::time::Duration;
+
+thread_local! {
+    /// The work that all budgets have recorded on this thread. No decision depends on it.
+    static THREAD_WORK: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Returns the estimated CPU time of all the steps that endpoints have counted on this thread. It is deterministic, so
+/// the simulator charges it to its hosts, and a test may bound it.
+pub fn get_counted_work() -> Duration {
+    Duration::from_nanos(THREAD_WORK.get())
+}
 
 /// In the unit of [`Work`], which is about one nanosecond.
 const BASE_BUDGET: usize = SLICE_LENGTH * Work::Change as usize;
@@ -55,7 +67,9 @@ impl WorkBudget {
 
     #[inline]
     pub fn spend(&mut self, work: Work, step_count: usize) {
-        self.remaining = self.remaining.saturating_sub(step_count.saturating_mul(work as usize));
+        let cost = step_count.saturating_mul(work as usize);
+        self.remaining = self.remaining.saturating_sub(cost);
+        THREAD_WORK.set(THREAD_WORK.get().wrapping_add(cost as u64));
     }
 
     /// Leaves all further work for a later call.

@@ -48,6 +48,7 @@ mod tombstone_log;
 pub mod wire;
 
 pub use crate::rate::Rate;
+pub use budget::get_counted_work;
 pub use client::TokenSizeError;
 pub use close::{CloseCode, CloseReason};
 pub use config::{ClientConfig, ConfigError, Limits, RelayConfig, Timers};

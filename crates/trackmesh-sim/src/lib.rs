@@ -7,6 +7,7 @@
 //! `docs/testing.md` has the commands, and `journal/check-tolerances.md` describes what is checked.
 
 pub mod oracle;
+pub mod replay;
 pub mod runner;
 pub mod scenario;
 mod simulation;

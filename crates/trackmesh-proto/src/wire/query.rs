@@ -20,7 +20,8 @@ pub struct Query {
     pub body: QueryBody,
 }
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, strum::IntoStaticStr)]
+#[strum(serialize_all = "SCREAMING_SNAKE_CASE")]
 pub enum QueryBody {
     /// Asks for the `seq` at which a fetch by age or by group number starts.
     Seek { path: Path, epoch: Epoch, target: SeekTarget },

@@ -1,10 +1,11 @@
 //! The CPU time of a node's work, for hosts with limited cores (`journal/simulated-cpu.md`).
 
+use std::mem;
 use std::time::Duration;
 
 use trackmesh_proto::wire::{Message, SessionMessage, TrackMessage};
 
-use super::{SocketId, World, take_message};
+use super::{NodeId, SocketId, World, take_message};
 
 /// A context switch, a poll of the sockets and the timers.
 pub(super) const ITERATION_COST: Duration = Duration::from_micros(12);
@@ -18,8 +19,8 @@ const CONTROL_COST: Duration = Duration::from_micros(3);
 /// Each prefix in `EDIT`.
 const PREFIX_COST: Duration = Duration::from_micros(15);
 
-#[derive(Clone, Copy)]
-pub(super) enum Transfer {
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Transfer {
     Read,
     Write,
 }
@@ -31,22 +32,45 @@ impl World {
         if !self.has_host(node) {
             return;
         }
-        let mut cost = KILOBYTE_COST * bytes.len() as u32 / 1000;
-        let buffer = &mut self.get_socket_mut(socket).partial_messages[transfer as usize];
+        let (mut data_cost, mut control_cost) = (KILOBYTE_COST * bytes.len() as u32 / 1000, Duration::ZERO);
+        let mut buffer = mem::take(&mut self.get_socket_mut(socket).partial_messages[transfer as usize]);
         buffer.extend_from_slice(bytes);
-        let mut remainder = &buffer[..];
+        let (mut remainder, thread) = (&buffer[..], self.get_thread_mut(node));
         while let Some(message) = take_message(&mut remainder) {
-            cost += compute_message_cost(&message);
+            *thread.message_counts.entry((transfer, get_message_name(&message))).or_default() += 1;
+            match &message {
+                Message::Chunk(chunk) => data_cost += RECORD_COST * u32::from(chunk.record_count),
+                message => control_cost += compute_control_cost(message),
+            }
         }
+        thread.control_cost += control_cost;
         buffer.drain(..buffer.len() - remainder.len());
-        self.add_work(node, cost);
+        self.get_socket_mut(socket).partial_messages[transfer as usize] = buffer;
+        self.add_work(node, data_cost);
+    }
+
+    /// Adds the control work of an iteration of `node`, in which its endpoint has counted `counted_work`. Both estimates
+    /// include the handling of messages, and only the counted one includes scans, so the greater applies.
+    pub(super) fn add_control_work(&mut self, node: NodeId, counted_work: Duration) {
+        if self.has_host(node) {
+            let message_cost = mem::take(&mut self.get_thread_mut(node).control_cost);
+            self.add_work(node, message_cost.max(counted_work));
+        }
+    }
+}
+
+fn get_message_name(message: &Message<'_>) -> &'static str {
+    match message {
+        Message::Chunk(_) => "CHUNK",
+        Message::Session(SessionMessage::Query(query)) => (&query.body).into(),
+        Message::Session(message) => message.into(),
+        Message::Track(message) => message.into(),
     }
 }
 
 /// The sender and the receiver each have this cost.
-fn compute_message_cost(message: &Message<'_>) -> Duration {
+fn compute_control_cost(message: &Message<'_>) -> Duration {
     match message {
-        Message::Chunk(chunk) => RECORD_COST * chunk.iter_records().count() as u32,
         Message::Track(TrackMessage::Edit { edit, .. }) => {
             CONTROL_COST + PREFIX_COST * (edit.remove.len() + edit.add.len()) as u32
         }

@@ -3,14 +3,14 @@
 //! A node on such a host runs one iteration of its driver when it gets a core. It then needs a core for the CPU time
 //! of that iteration (`cpu_cost`), before it can run another.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
 use trackmesh_proto::{CpuMonitor, ThreadTimes, Timestamp};
 
-use super::{Node, NodeId, Task, World};
+use super::{Node, NodeId, Task, Transfer, World};
 
 /// The default base slice of the Linux scheduler on eight or more cores.
 const TIME_SLICE: Duration = Duration::from_millis(3);
@@ -58,7 +58,13 @@ pub(super) struct Thread {
     has_backlog: bool,
     times: ThreadTimes,
     monitor: CpuMonitor,
+    /// The estimate for the control messages of the current iteration.
+    pub control_cost: Duration,
+    pub message_counts: MessageCounts,
 }
+
+/// By direction and by the name in `docs/protocol.md`.
+pub type MessageCounts = BTreeMap<(Transfer, &'static str), u64>;
 
 impl World {
     /// Moves `nodes`, none of which has started, to a new host. A node without a host computes in no time.
@@ -87,6 +93,8 @@ impl World {
                 has_backlog,
                 times,
                 monitor,
+                control_cost: Duration::ZERO,
+                message_counts: BTreeMap::new(),
             });
         }
         host
@@ -115,6 +123,11 @@ impl World {
     /// Returns the virtual CPU time that all processes of `node` have used. It is zero without a host.
     pub fn get_cpu_time(&self, node: NodeId) -> Duration {
         self.nodes[node.0].thread.as_ref().map_or(Duration::ZERO, |thread| thread.times.run_time)
+    }
+
+    /// Returns and resets the numbers of messages that all processes of `node`, which has a host, have read and written.
+    pub fn take_message_counts(&mut self, node: NodeId) -> MessageCounts {
+        mem::take(&mut self.get_thread_mut(node).message_counts)
     }
 
     pub(super) fn has_host(&self, node: NodeId) -> bool {
@@ -229,7 +242,7 @@ impl World {
         }
     }
 
-    fn get_thread_mut(&mut self, node: NodeId) -> &mut Thread {
+    pub(super) fn get_thread_mut(&mut self, node: NodeId) -> &mut Thread {
         self.nodes[node.0].thread.as_mut().expect("`node` has a host")
     }
 }

@@ -27,11 +27,12 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHasher;
 use slab::Slab;
-use trackmesh_proto::{ClientConfig, Event, RelayConfig, Timestamp};
+use trackmesh_proto::{ClientConfig, Event, RelayConfig, Timestamp, get_counted_work};
 
+pub use cpu_cost::Transfer;
 use dialler::DiallerId;
 use host::{Host, ThreadId};
-pub use host::{HostConfig, HostId};
+pub use host::{HostConfig, HostId, MessageCounts};
 use node::{Core, DriverState, Node, Process};
 pub use node::{NodeConfig, NodeId, Observation};
 pub use pipe::LinkConfig;
@@ -220,7 +221,9 @@ impl World {
 
     fn run_iteration(&mut self, node: NodeId) {
         let start = self.is_profiling.then(Instant::now);
+        let counted_work = get_counted_work();
         self.run_node(node);
+        self.add_control_work(node, get_counted_work() - counted_work);
         self.nodes[node.0].run_time += start.map_or(Duration::ZERO, |start| start.elapsed());
         self.nodes[node.0].is_runnable = false;
     }

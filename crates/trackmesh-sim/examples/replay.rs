@@ -1,0 +1,100 @@
+//! Replays the trace on stdin in virtual time, with one core for each selected relay. Prints a column for each second.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use clap::Parser;
+use trackmesh_sim::replay::Replay;
+use trackmesh_sim::{HostConfig, seconds};
+use trackmesh_trace::{SECOND, Trace};
+
+/// The counters that show a reaction to a stall.
+const COUNTERS: [&str; 6] = [
+    "upstream_changes",
+    "load_moves",
+    "load_penalties",
+    "load_probes",
+    "sessions_unusable",
+    "resume_cursors_used",
+];
+
+#[derive(Parser)]
+struct Arguments {
+    /// Relays whose id contains one of these words are charged for their computation
+    #[arg(long, value_delimiter = ',', default_value = "hub,core")]
+    charge: Vec<String>,
+    /// Multiplies their costs
+    #[arg(long, default_value_t = 1.0)]
+    cost_factor: f64,
+    /// The first second that is printed
+    #[arg(long, default_value_t = 1)]
+    first_second: u64,
+    /// Seed of the simulator
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn main() -> Result<()> {
+    let (arguments, trace) = (Arguments::parse(), Trace::read(std::io::stdin().lock())?);
+    let mut replay = Replay::new(&trace, arguments.seed)?;
+    let world = &mut replay.world;
+    let is_charged = |name: &str| arguments.charge.iter().any(|word| name.contains(word));
+    let relays = Vec::from_iter(world.iter_relays().filter(|relay| is_charged(world.get_name(*relay))));
+    for relay in &relays {
+        world.add_host(HostConfig { core_count: 1, cost_factor: arguments.cost_factor }, &[*relay]);
+    }
+    let (mut rows, mut last_values) = (BTreeMap::<String, BTreeMap<u64, u64>>::new(), BTreeMap::new());
+    let columns = arguments.first_second..=trace.end / SECOND;
+    for second in 1..=*columns.end() {
+        let totals = replay.run_until(seconds(second))?;
+        let world = &mut replay.world;
+        let mut add_value =
+            |name: String, value: u64| *rows.entry(name).or_default().entry(second).or_default() += value;
+        // A restart resets a counter.
+        let mut find_increase =
+            |key, value: u64| value.checked_sub(last_values.insert(key, value).unwrap_or(0)).unwrap_or(value);
+        for (name, value) in [
+            ("frames", totals.frame_count),
+            ("gaps", totals.gap_count),
+            ("interruptions", totals.interruption_count),
+            ("lost tracks", totals.lost_track_count),
+            ("timeouts", totals.timeout_count),
+            ("delay p50, ms", totals.get_delay(0.5).as_millis() as usize),
+            ("delay p99, ms", totals.get_delay(0.99).as_millis() as usize),
+        ] {
+            add_value(format!("all {name}"), value as u64);
+        }
+        for relay in &relays {
+            let percent = find_increase((*relay, "cpu"), world.get_cpu_time(*relay).as_millis() as u64) / 10;
+            add_value(format!("cpu {}", world.get_name(*relay)), percent);
+            for ((transfer, name), count) in world.take_message_counts(*relay) {
+                add_value(format!("{transfer:?} {name}"), count);
+            }
+        }
+        for relay in world.iter_relays() {
+            let counters = world.get_metrics(relay).counters;
+            for name in COUNTERS {
+                add_value(
+                    name.into(),
+                    find_increase((relay, name), counters.get(name).copied().unwrap_or(0)),
+                );
+            }
+        }
+    }
+    print_row("second", columns.clone());
+    for (name, values) in rows {
+        print_row(&name, columns.clone().map(|second| values.get(&second).copied().unwrap_or(0)));
+    }
+    Ok(())
+}
+
+fn print_row(name: &str, values: impl Iterator<Item = u64> + Clone) {
+    let format_value = |value: u64| match value {
+        ..10_000 => format!("{value:5}"),
+        10_000..1_000_000 => format!("{:4}k", value / 1_000),
+        _ => format!("{:4.1}M", value as f64 / 1e6),
+    };
+    if values.clone().any(|value| value > 0) {
+        println!("{name:20}{}", String::from_iter(values.map(format_value)));
+    }
+}

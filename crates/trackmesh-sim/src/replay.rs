@@ -1,0 +1,229 @@
+//! Runs a trace in virtual time. It checks the order and payload of each frame, and counts what the subscribers get.
+//!
+//! The oracle is too slow for a mesh that can saturate a host with realistic costs, so this does without it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustc_hash::FxHashMap;
+use trackmesh_proto::{
+    ClientConfig, CloseCode, EndReason, Epoch, Event, Frame, RelayConfig, SessionEvent, Timestamp,
+    TrackHandle, TrackOptions,
+};
+use trackmesh_trace::{Action, Client, Fault, MILLISECOND, Micros, Trace, identify_payload};
+
+use crate::{LinkConfig, NodeConfig, NodeId, Observation, World, parse_path, parse_prefixes, seconds};
+
+/// The round trip of a link inside a region.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
+/// The relays have this long to connect before the trace starts.
+const START_DELAY: Duration = seconds(2);
+/// Frames and events that are due within one step are issued together.
+const STEP: Micros = 5 * MILLISECOND;
+
+/// Relays have the same index in the world as in the trace.
+pub struct Replay<'a> {
+    pub world: World,
+    trace: &'a Trace,
+    publishers: Vec<NodeId>,
+    subscribers: Vec<NodeId>,
+    /// The time of the trace up to which all is issued.
+    time: Micros,
+    event_count: usize,
+    /// By publication.
+    handles: FxHashMap<usize, TrackHandle>,
+    /// The time, publication and number of each track's next frame.
+    due_frames: BinaryHeap<Reverse<(Micros, usize, u64)>>,
+    /// The number of the frame that each subscriber must get next, unless a notice precedes it.
+    expected_frames: FxHashMap<(NodeId, Epoch), u64>,
+}
+
+/// What happened in one period.
+#[derive(Debug, Default)]
+pub struct Totals {
+    pub frame_count: usize,
+    pub gap_count: usize,
+    pub interruption_count: usize,
+    pub lost_track_count: usize,
+    /// Each end of a session counts.
+    pub timeout_count: usize,
+    /// The age of each delivered group start that follows another frame of its track, in ascending order.
+    pub delays: Vec<Duration>,
+}
+
+impl Totals {
+    pub fn get_delay(&self, quantile: f64) -> Duration {
+        let index = (self.delays.len().saturating_sub(1) as f64 * quantile) as usize;
+        self.delays.get(index).copied().unwrap_or_default()
+    }
+}
+
+impl<'a> Replay<'a> {
+    /// No node starts before [`Self::run_until`], so the caller can add hosts.
+    pub fn new(trace: &'a Trace, seed: u64) -> Result<Self> {
+        let mut world = World::new(seed);
+        for relay in &trace.relays {
+            let config = RelayConfig::new(relay.id.parse()?);
+            world.add_node(NodeConfig::Relay(RelayConfig { transit_cost: relay.transit_cost, ..config }));
+        }
+        for link in &trace.links {
+            let config = LinkConfig {
+                cost: Some(link.cost),
+                bytes_per_second: link.mbit_s.map(|mbit_s| (mbit_s * 125_000.0) as u64),
+                ..LinkConfig::with_delay(Duration::from_micros(link.rtt).max(MIN_ROUND_TRIP) / 2)
+            };
+            world.add_link(NodeId(link.from), NodeId(link.to), config);
+        }
+        let mut add_client = |role: fn(ClientConfig) -> NodeConfig, client: &Client| {
+            let (name, max_lag) = (client.id.clone(), client.max_lag.map(Duration::from_micros));
+            let node = world.add_node(role(ClientConfig { name, max_lag, ..ClientConfig::default() }));
+            client
+                .relays
+                .iter()
+                .for_each(|relay| world.add_link(node, NodeId(*relay), LinkConfig::default()));
+            node
+        };
+        let publishers =
+            trace.publishers.iter().map(|client| add_client(NodeConfig::Publisher, client)).collect();
+        let subscribers =
+            trace.subscribers.iter().map(|client| add_client(NodeConfig::Subscriber, client)).collect();
+        let (time, event_count, handles, due_frames, expected_frames) = Default::default();
+        Ok(Self {
+            world,
+            trace,
+            publishers,
+            subscribers,
+            time,
+            event_count,
+            handles,
+            due_frames,
+            expected_frames,
+        })
+    }
+
+    /// Continues until `end`, a time of the trace.
+    pub fn run_until(&mut self, end: Duration) -> Result<Totals> {
+        let mut totals = Totals::default();
+        while Duration::from_micros(self.time) < end {
+            self.time += STEP;
+            while self.world.run_step(Timestamp::from_micros(self.time) + START_DELAY) {
+                while let Some((node, observation)) = self.world.poll_observation() {
+                    self.count_observation(&mut totals, node, observation)?;
+                }
+            }
+            while let Some(event) =
+                self.trace.events.get(self.event_count).filter(|event| event.at <= self.time)
+            {
+                self.event_count += 1;
+                self.write_due_frames(event.at)?;
+                self.apply_action(&event.action)?;
+            }
+            self.write_due_frames(self.time)?;
+        }
+        totals.delays.sort_unstable();
+        Ok(totals)
+    }
+
+    fn apply_action(&mut self, action: &Action) -> Result<()> {
+        let (world, trace) = (&mut self.world, self.trace);
+        match *action {
+            Action::Publish { publication: index } => {
+                let publication = &trace.publications[index];
+                let options = TrackOptions::default().with_priority(publication.priority);
+                let handle = world
+                    .update_publisher(self.publishers[publication.publisher], |core, now| {
+                        core.create_track_with(now, parse_path(&publication.track), options)
+                    })?;
+                self.handles.insert(index, handle);
+                self.due_frames.push(Reverse((publication.start, index, 0)));
+            }
+            Action::Unpublish { publication } => {
+                let handle = self.handles.remove(&publication).context("the track is not published")?;
+                let publisher = self.publishers[trace.publications[publication].publisher];
+                world.update_publisher(publisher, |core, now| core.end_track(now, handle))?;
+            }
+            Action::Interest { subscriber, ref prefixes } => {
+                let prefixes = parse_prefixes(prefixes);
+                _ = world.update_subscriber(self.subscribers[subscriber], |core, now| {
+                    core.set_interest(now, prefixes)
+                });
+            }
+            Action::InvalidEdit(_) | Action::RotateCertificate { .. } => {}
+            Action::Fault(Fault::Kill { relay }) => world.crash_node(NodeId(relay)),
+            Action::Fault(Fault::Restart { relay }) => world.restart_node(NodeId(relay)),
+            Action::Fault(Fault::Pause { relay }) => world.pause_node(NodeId(relay)),
+            Action::Fault(Fault::Resume { relay }) => world.resume_node(NodeId(relay)),
+            Action::Fault(ref fault) => bail!("the fault {fault:?} is not simulated"),
+        }
+        Ok(())
+    }
+
+    fn write_due_frames(&mut self, time: Micros) -> Result<()> {
+        let mut payload = Vec::new();
+        while let Some(&Reverse((due_at, index, number))) = self.due_frames.peek()
+            && due_at <= time
+        {
+            self.due_frames.pop();
+            let (publication, Some(&handle)) = (&self.trace.publications[index], self.handles.get(&index))
+            else {
+                continue;
+            };
+            publication.write_payload(number, &mut payload);
+            self.world.update_publisher(self.publishers[publication.publisher], |core, now| {
+                core.write_frame(now, handle, publication.is_group_start(number), &payload)
+            })?;
+            if number + 1 < publication.frame_count {
+                self.due_frames.push(Reverse((publication.get_frame_time(number + 1), index, number + 1)));
+            }
+        }
+        Ok(())
+    }
+
+    fn count_observation(
+        &mut self,
+        totals: &mut Totals,
+        node: NodeId,
+        observation: Observation,
+    ) -> Result<()> {
+        match observation {
+            Observation::Subscriber(Event::Frame(frame)) => return self.check_frame(totals, node, &frame),
+            Observation::Subscriber(Event::TrackStarted { epoch, .. }) => {
+                _ = self.expected_frames.remove(&(node, epoch))
+            }
+            Observation::Subscriber(Event::Gap(gap)) => {
+                totals.gap_count += 1;
+                self.expected_frames.remove(&(node, gap.epoch));
+            }
+            Observation::Subscriber(Event::TrackInterrupted { .. }) => totals.interruption_count += 1,
+            Observation::Subscriber(Event::TrackEnded { epoch, reason, .. }) => {
+                totals.lost_track_count += usize::from(reason == EndReason::Lost);
+                self.expected_frames.remove(&(node, epoch));
+            }
+            Observation::Session(SessionEvent::Closed { reason, .. }) => {
+                totals.timeout_count +=
+                    usize::from(matches!(reason.code, CloseCode::ReceiveTimeout | CloseCode::SendTimeout))
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_frame(&mut self, totals: &mut Totals, node: NodeId, frame: &Frame) -> Result<()> {
+        let (index, number) = identify_payload(&frame.payload).context("the payload has no header")?;
+        let (publication, track) = (&self.trace.publications[index], &frame.track);
+        ensure!(publication.verify_payload(number, &frame.payload), "frame {number} of {track} is altered");
+        let expected = self.expected_frames.insert((node, frame.epoch), number + 1);
+        ensure!(
+            expected.is_none_or(|expected| number == expected),
+            "{track} has frame {number}, expected {expected:?}"
+        );
+        totals.frame_count += 1;
+        if expected.is_some() && publication.is_group_start(number) {
+            let written_at = Timestamp::from_micros(publication.get_frame_time(number)) + START_DELAY;
+            totals.delays.push(self.world.now().duration_since(written_at));
+        }
+        Ok(())
+    }
+}
