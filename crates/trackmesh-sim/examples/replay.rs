@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use clap::Parser;
 use trackmesh_sim::replay::Replay;
-use trackmesh_sim::{HostConfig, seconds};
+use trackmesh_sim::{HostConfig, NodeConfig, seconds};
 use trackmesh_trace::{SECOND, Trace};
 
 /// The counters that show a reaction to a stall.
@@ -71,12 +71,17 @@ fn main() -> Result<()> {
                 add_value(format!("{transfer:?} {name}"), count);
             }
         }
-        for relay in world.iter_relays() {
-            let counters = world.get_metrics(relay).counters;
+        for node in world.iter_nodes() {
+            let counters = world.get_metrics(node).counters;
+            let role = match world.get_config(node) {
+                NodeConfig::Relay(_) => "relay",
+                NodeConfig::Publisher(_) => "pub",
+                _ => "sub",
+            };
             for name in COUNTERS {
                 add_value(
-                    name.into(),
-                    find_increase((relay, name), counters.get(name).copied().unwrap_or(0)),
+                    format!("{role} {name}"),
+                    find_increase((node, name), counters.get(name).copied().unwrap_or(0)),
                 );
             }
         }
@@ -95,6 +100,6 @@ fn print_row(name: &str, values: impl Iterator<Item = u64> + Clone) {
         _ => format!("{:4.1}M", value as f64 / 1e6),
     };
     if values.clone().any(|value| value > 0) {
-        println!("{name:20}{}", String::from_iter(values.map(format_value)));
+        println!("{name:24.24}{}", String::from_iter(values.map(format_value)));
     }
 }

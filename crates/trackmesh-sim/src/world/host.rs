@@ -66,6 +66,13 @@ pub(super) struct Thread {
 /// By direction and by the name in `docs/protocol.md`.
 pub type MessageCounts = BTreeMap<(Transfer, &'static str), u64>;
 
+impl Thread {
+    /// Follows the start of a process, whose clock may be behind that of the last sample.
+    pub fn reset_monitor(&mut self) {
+        self.monitor = CpuMonitor::default();
+    }
+}
+
 impl World {
     /// Moves `nodes`, none of which has started, to a new host. A node without a host computes in no time.
     pub fn add_host(&mut self, config: HostConfig, nodes: &[NodeId]) -> HostId {

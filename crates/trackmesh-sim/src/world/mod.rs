@@ -284,6 +284,7 @@ impl World {
             core: Core::new(initial_clock, config, self.rng.u64(..)),
             driver: DriverState { started_at: self.now, initial_clock, ..DriverState::default() },
         });
+        node.thread.iter_mut().for_each(host::Thread::reset_monitor);
         node.generation += 1;
         node.is_powered_off = false;
         self.start_dialling(id, &dialled_links);
