@@ -8,6 +8,7 @@ use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
 use crate::local_health::LocalHealth;
 use crate::outbox::Outbox;
+use crate::reaction_budget::ReactionBudget;
 use crate::recent_chunks::RecentChunks;
 use crate::session::LinkShares;
 use crate::slot::{Slot, SlotQueue};
@@ -25,6 +26,7 @@ pub(crate) struct Context {
     pub budget: WorkBudget,
     pub local_health: LocalHealth,
     pub recent_chunks: RecentChunks,
+    pub reactions: ReactionBudget,
     /// When the driver last ended a pause of its input, or [`Timestamp::MAX`] during one.
     pub input_resumed_at: Timestamp,
     /// Large collections that are being dropped.
@@ -50,6 +52,7 @@ impl Context {
             budget,
             local_health,
             recent_chunks: RecentChunks::default(),
+            reactions: ReactionBudget::default(),
             input_resumed_at: Timestamp::ZERO,
             garbage,
             urgent,

@@ -27,6 +27,7 @@ mod path;
 mod prober;
 mod publisher;
 mod rate;
+mod reaction_budget;
 mod recent_chunks;
 mod relay;
 mod requester;

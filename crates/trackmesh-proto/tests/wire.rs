@@ -170,14 +170,17 @@ fn encodes_session_messages() {
                 is_short_of_cpu: true,
                 has_saturated_upstreams: false,
                 full_uplink_rank: None,
+                shortage_distance: 0,
             }),
             b"\x4b\x04\x01\0\0\0",
         ),
+        (SessionMessage::Health(Health { shortage_distance: 3, ..Health::default() }), b"\x4b\x04\0\0\0\x03"),
         (
             SessionMessage::Health(Health {
                 is_short_of_cpu: false,
                 has_saturated_upstreams: true,
                 full_uplink_rank: Some(9),
+                shortage_distance: 0,
             }),
             b"\x4b\x04\0\x01\x01\x09",
         ),

@@ -26,6 +26,9 @@ struct Arguments {
     /// Multiplies their costs
     #[arg(long, default_value_t = 1.0)]
     cost_factor: f64,
+    /// Makes every node report a shortage of CPU, so that none moves for lag
+    #[arg(long)]
+    no_moves: bool,
     /// The first second that is printed
     #[arg(long, default_value_t = 1)]
     first_second: u64,
@@ -38,6 +41,9 @@ fn main() -> Result<()> {
     let (arguments, trace) = (Arguments::parse(), Trace::read(std::io::stdin().lock())?);
     let mut replay = Replay::new(&trace, arguments.seed)?;
     let world = &mut replay.world;
+    if arguments.no_moves {
+        world.report_permanent_cpu_shortage();
+    }
     let is_charged = |name: &str| arguments.charge.iter().any(|word| name.contains(word));
     let relays = Vec::from_iter(world.iter_relays().filter(|relay| is_charged(world.get_name(*relay))));
     for relay in &relays {

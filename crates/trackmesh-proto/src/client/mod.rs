@@ -77,6 +77,8 @@ struct Link {
     is_draining: bool,
     /// Whether its relay is at the far end of the last path that `OVERLOAD` has reported, and so needs no path.
     is_path_end: bool,
+    /// Until when reports of paths with another far end count. A move to its relay would not avoid those.
+    other_paths_until: Timestamp,
     /// When its relay lost the last origin that it could reach, unless it has found another.
     partition_lost_at: Option<Timestamp>,
     /// When it is activated or closed, unless the partitions change again.
@@ -176,6 +178,7 @@ impl Client {
             activated_at: None,
             is_draining: false,
             is_path_end: false,
+            other_paths_until: Timestamp::ZERO,
             partition_lost_at: None,
             change_at: None,
             lag: LagTrend::default(),
@@ -316,7 +319,12 @@ impl Client {
 
     /// A standby session with `origin` needs no path through the mesh, so it is tried first.
     fn mark_path_end(&mut self, node: &Node, origin: Option<OriginId>) {
-        self.links.iter_mut().for_each(|link| link.is_path_end = link.has_origin(node, origin));
+        for link in &mut self.links {
+            link.is_path_end = link.has_origin(node, origin);
+            if !link.is_path_end {
+                link.other_paths_until = node.now() + overloads::REPORT_LIFETIME;
+            }
+        }
         self.links.sort_by_key(|link| (!link.is_active()).then_some(!link.is_path_end));
     }
 

@@ -463,7 +463,7 @@ impl Role for Relay {
         self.unsent_messages.remove(&session.id);
         self.admission.remove_session(&mut node.context, session.id);
         self.denials.remove_session(session.id.into());
-        self.forget_session_load(session.id);
+        self.forget_session_load(&mut node.context, session.id);
         self.seek_allowances.remove(&session.id);
         self.delivery_reports.remove_session(session.id.into());
         self.origin_tracks.confirmations.remove_session(session.id.into());

@@ -105,11 +105,21 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             }
             Message::Session(SessionMessage::Overdue(super::Overdue { scope, tracks }))
         }
-        MessageType::Health => Message::Session(SessionMessage::Health(super::Health {
-            is_short_of_cpu: reader.read_bool("is_short_of_cpu")?,
-            has_saturated_upstreams: reader.read_bool("has_saturated_upstreams")?,
-            full_uplink_rank: reader.read_bool("has_full_uplink")?.then_some(reader.read_u8()?),
-        })),
+        MessageType::Health => {
+            let is_short_of_cpu = reader.read_bool("is_short_of_cpu")?;
+            let has_saturated_upstreams = reader.read_bool("has_saturated_upstreams")?;
+            let (full_uplink_rank, shortage_distance) = match reader.read_bool("has_full_uplink")? {
+                true => (Some(reader.read_u8()?), 0),
+                false => (None, reader.read_u8()?),
+            };
+            let health = super::Health {
+                is_short_of_cpu,
+                has_saturated_upstreams,
+                full_uplink_rank,
+                shortage_distance,
+            };
+            Message::Session(SessionMessage::Health(health))
+        }
         MessageType::Clock => Message::Session(SessionMessage::Clock {
             time_ms: reader.read_varint()?,
             delay: reader.read_u8()?,

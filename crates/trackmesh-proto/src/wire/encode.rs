@@ -176,7 +176,7 @@ impl SessionMessage<'_> {
             }
             Self::Health(health) => {
                 body.extend([health.is_short_of_cpu, health.has_saturated_upstreams].map(u8::from));
-                body.extend(health.full_uplink_rank.map_or([0, 0], |rank| [1, rank]));
+                body.extend(health.full_uplink_rank.map_or([0, health.shortage_distance], |rank| [1, rank]));
                 MessageType::Health
             }
             Self::Clock { time_ms, delay } => {

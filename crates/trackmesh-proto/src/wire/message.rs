@@ -97,9 +97,24 @@ pub struct Health {
     pub is_short_of_cpu: bool,
     /// Whether a neighbour is short of CPU, and each one toward other origins is so too, or has this flag (L8).
     pub has_saturated_upstreams: bool,
-    /// Set while its output lags to most of the neighbours that read records. It is the receiver's position among those,
+    /// Set while its output lags to most of the neighbours that read records, or many read while it is short of CPU.
+    /// It is the receiver's position among those,
     /// scaled to 256, and the lowest leave first.
     pub full_uplink_rank: Option<u8>,
+    /// The number of links to a relay that is short of CPU and delays much of the sender's input, or 0 if there is none
+    /// (R12). It is encoded in place of an absent `full_uplink_rank`.
+    pub shortage_distance: u8,
+}
+
+impl Health {
+    /// Returns the number of links from the relay to a shortage of CPU that explains its lag (R12).
+    pub fn find_shortage(self) -> Option<u8> {
+        if self.is_short_of_cpu {
+            Some(0)
+        } else {
+            (self.shortage_distance > 0).then_some(self.shortage_distance)
+        }
+    }
 }
 
 /// A message about the session as a whole.

@@ -79,6 +79,7 @@ mod mixed_classes;
 mod oracle_checks;
 mod origin_crashes;
 mod outages;
+mod overload_cascades;
 mod partitions;
 mod prefix_gaps;
 mod previous_origins;

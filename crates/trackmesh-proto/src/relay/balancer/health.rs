@@ -11,6 +11,15 @@ use crate::session::SessionTable;
 use crate::slot::Slot;
 use crate::wire::{Chunk, Health, SessionMessage};
 
+/// The paths to this many origins stand for all of a relay's paths.
+const SAMPLED_ORIGIN_COUNT: usize = 8;
+/// Exceeds the links of a path across regions. It also ends a cycle of relays that sustain each other's distance.
+const MAX_SHORTAGE_DISTANCE: usize = 6;
+/// A relay is behind if a shortage of CPU upstream delays more than this part of its input.
+const MIN_LATE_RATIO: f64 = 0.1;
+/// Fewer readers of a relay that is short of CPU each leave it entirely.
+const MIN_SHARING_READERS: usize = 4;
+
 /// Returns whether the relay has been short of CPU or paused during the last sample.
 pub(super) fn is_short_of_cpu(context: &Context) -> bool {
     !context.local_health.is_healthy_since(context.now.saturating_sub(SAMPLE_DURATION))
@@ -33,27 +42,85 @@ impl Relay {
         let (lagging_readers, shared_lag) =
             self.measure_output_lag(context, self.neighbours.values().copied());
         let lagging_subscribers = self.list_lagging_subscribers(context, sessions);
-        self.balancer.has_saturated_upstreams = self.has_saturated_upstreams(sessions);
+        self.update_shortages(context, sessions);
+        self.balancer.has_saturated_upstreams = self.has_saturated_upstreams(context, sessions);
         let (now, balancer) = (context.now, &mut self.balancer);
         let is_short_of_cpu = is_short_of_cpu(context) || is_throttled(context);
-        for &session in self.neighbours.values() {
-            let peer_health = sessions[Slot::from(session)].peer_health;
-            balancer.histories.entry(session).or_default().record_peer_health(peer_health);
-        }
+        context.reactions.record_shortage(now, Slot::LOCAL, is_short_of_cpu.then_some(0));
+        // A relay that has recently been short of CPU itself may be so again.
+        let shortage_distance =
+            context.reactions.find_shortage(Slot::LOCAL).map_or(0, |distance| distance.max(1));
         // Queues that skip or expire are empty for a moment, all at once.
         balancer.uplink_full_until = balancer.uplink_full_until.max(now + shared_lag);
+        let fan_out = self.forwarder.get_fan_out();
+        let is_reader =
+            |session: &&SessionId| fan_out[(**session).into()].get_state().count_active_routes() > 0;
+        // A relay that does not run, although it is not saturated, has no capacity for its readers to divide.
+        let is_saturated = context.local_health.has_shortage_since(now.saturating_sub(SAMPLE_DURATION));
+        let is_shared_bottleneck = match is_saturated {
+            true => self.neighbours.values().filter(is_reader).count() >= MIN_SHARING_READERS,
+            false => !is_short_of_cpu && now < balancer.uplink_full_until,
+        };
         for session in sessions.iter_mut().filter(|session| session.peer.is_some()) {
             let full_uplink_rank = match session.has_relay_peer() {
-                true => (now < balancer.uplink_full_until)
-                    .then(|| find_rank(&lagging_readers, session.id).unwrap_or(u8::MAX)),
+                true => {
+                    is_shared_bottleneck.then(|| find_rank(&lagging_readers, session.id).unwrap_or(u8::MAX))
+                }
                 false => find_rank(&lagging_subscribers, session.id),
             };
             let has_saturated_upstreams = balancer.has_saturated_upstreams;
-            let health = Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank };
+            let shortage_distance = if full_uplink_rank.is_none() { shortage_distance } else { 0 };
+            let health =
+                Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank, shortage_distance };
             if std::mem::replace(&mut session.reported_health, health) != health {
                 context.send_message(session.id.into(), SessionMessage::Health(health));
             }
         }
+    }
+
+    /// Returns whether each loop-free path to other origins crosses a relay that is short of CPU,
+    /// so that no client gains a path here.
+    fn has_saturated_upstreams(&self, context: &Context, sessions: &SessionTable) -> bool {
+        let is_short_of_cpu = |session: SessionId| context.reactions.is_short_of_cpu(session.into());
+        // This also keeps a cycle of relays from sustaining each other's flags.
+        if !self.neighbours.values().any(|session| is_short_of_cpu(*session)) {
+            return false;
+        }
+        let origins =
+            self.forwarder.get_inbound_state().upstreams.iter_remote_origins().take(SAMPLED_ORIGIN_COUNT);
+        let mut upstreams = origins.flat_map(|origin| self.router.iter_loop_free_sessions(origin)).peekable();
+        upstreams.peek().is_some()
+            && upstreams.all(|session| {
+                is_short_of_cpu(session) || sessions[Slot::from(session)].peer_health.has_saturated_upstreams
+            })
+    }
+
+    /// Records the `HEALTH` of each neighbour, and from it this relay's own distance to a shortage of CPU (R12).
+    fn update_shortages(&mut self, context: &mut Context, sessions: &SessionTable) {
+        let (now, fan_in) = (context.now, &self.forwarder.get_inbound_state().fan_in);
+        let (mut route_count, mut total_rate, mut late_rates) = (0, 0, [0; MAX_SHORTAGE_DISTANCE]);
+        for &session in self.neighbours.values() {
+            let (slot, peer_health) = (Slot::from(session), sessions[Slot::from(session)].peer_health);
+            self.balancer.histories.entry(session).or_default().record_peer_health(peer_health);
+            context.reactions.record_shortage(now, slot, peer_health.find_shortage());
+            let inbound_count = fan_in[slot].get_state().count_active_routes();
+            let rate = if inbound_count > 0 { fan_in[slot].estimate_total_rate() } else { 0 };
+            (route_count, total_rate) = (route_count + inbound_count, total_rate + rate);
+            // Without the peer's remembered shortages, so that the memories of a chain do not add up.
+            if let Some(late_rate) =
+                peer_health.find_shortage().and_then(|distance| late_rates.get_mut(usize::from(distance)))
+            {
+                *late_rate +=
+                    (rate as f64 * self.forwarder.get_samples().get_late_ratio(slot, &fan_in[slot])) as i64;
+            }
+        }
+        let mut late_rate = 0;
+        let distance = late_rates.iter().position(|rate| {
+            late_rate += rate;
+            late_rate as f64 > total_rate as f64 * MIN_LATE_RATIO
+        });
+        context.reactions.record_shortage(now, Slot::LOCAL, distance.map(|distance| distance as u8 + 1));
+        context.reactions.refill(now, route_count);
     }
 
     /// Lists the subscribers whose records lag, in order, if they are the majority and the cause may be the uplink (L8).

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::RETURN_DELAY;
 use super::load::Load;
+use super::shedding::STEP_INTERVAL;
 use crate::Timestamp;
 use crate::wire::Health;
 
@@ -33,8 +34,7 @@ pub(super) struct History {
     pub idle_at: Timestamp,
     /// The sum of the `excess_ratio` of the moves that have been deferred since the session began to lag.
     deferred_ratio: f64,
-    /// Before this, no further excess is assumed, because the last one has yet to take effect.
-    next_correction_at: Timestamp,
+    next_step_at: Timestamp,
 }
 
 /// Why interest leaves a session.
@@ -72,11 +72,6 @@ impl History {
         if is_late && peer_health.full_uplink_rank.is_some() && load.exceeds_target() {
             (is_overloaded, is_late) = (true, false);
         }
-        // Such a peer also delays listings and starves some tracks, which no sample shows.
-        if is_overloaded && peer_health.is_short_of_cpu {
-            // Two hubs that each lack the CPU for all the load must not pass it back and forth.
-            (is_late, self.idle_at) = (true, now + RETURN_DELAY);
-        }
         self.started_at = (is_overloaded || is_late).then_some(self.started_at.unwrap_or(now));
         Some(MigrationReason { is_overloaded, is_late, duration: now.duration_since(self.started_at?) })
     }
@@ -102,14 +97,17 @@ impl History {
         is_deferred
     }
 
-    /// Returns whether a lag of `min_lag` disproves the spare rate of `load`, and if so records that. A peer that is
-    /// short of CPU delays the announcements and rates from which the demand is computed.
-    pub fn try_correct_load(&mut self, now: Timestamp, load: &Load, min_lag: Duration) -> bool {
-        let is_due = load.lag >= min_lag && !load.is_full() && now >= self.next_correction_at;
+    /// Returns whether a step of `Relay::shed_load` is due, and if so records it.
+    pub fn try_start_step(&mut self, now: Timestamp) -> bool {
+        let is_due = now >= self.next_step_at;
         if is_due {
-            self.next_correction_at = now + PEAK_INTERVAL;
+            self.next_step_at = now + STEP_INTERVAL;
         }
         is_due
+    }
+
+    pub fn has_recent_overload(&self, now: Timestamp) -> bool {
+        self.overloaded_at.is_some_and(|time| now < time + PEAK_INTERVAL)
     }
 
     /// Must follow each heartbeat.

@@ -130,11 +130,6 @@ impl Load {
         self.capacity <= 1 || self.get_spare_rate() < compute_drain_rate(self.capacity, self.lag)
     }
 
-    /// Lowers the capacity to two thirds of the known demand.
-    pub fn assume_excess(&mut self) {
-        self.capacity = ((self.capacity - self.get_spare_rate()) * 2 / 3).max(1);
-    }
-
     /// Returns whether the demand is above [`TARGET_UTILISATION`].
     pub fn exceeds_target(&self) -> bool {
         (self.get_spare_rate() as f64) < self.capacity as f64 * (1.0 - TARGET_UTILISATION)

@@ -16,9 +16,9 @@ use crate::statistics::Counter;
 use crate::{OriginId, SessionId};
 
 /// Seqno requests and penalties reach other relays, so one sample causes them for few origins.
-const MAX_SEARCHED_ORIGINS: usize = 16;
+pub(super) const MAX_SEARCHED_ORIGINS: usize = 16;
 /// Bounds the work for the origins that move although they have no demand.
-const MAX_IDLE_ORIGINS: usize = 512;
+pub(super) const MAX_IDLE_ORIGINS: usize = 512;
 /// A penalty moves all the interest of the relays downstream, so they first get this long to move a part.
 pub(super) const PENALTY_DELAY: Duration = Duration::from_secs(1);
 /// Relays that take only shares are already dividing the load, so they get until this lag.
@@ -45,9 +45,8 @@ impl Relay {
     /// Moves what it can of `migration`, and looks for more paths for the rest. Returns whether there is a rest.
     pub(super) fn migrate_load(&mut self, node: &mut Node, migration: &mut LoadMigration) -> bool {
         let LoadMigration { source, condition, .. } = *migration;
-        let is_candidate = |session: &SessionId| {
-            *session != source && !node.sessions[Slot::from(*session)].peer_health.is_short_of_cpu
-        };
+        let is_candidate =
+            |session: &SessionId| *session != source && !node.context.reactions.is_behind((*session).into());
         if !self.neighbours.values().any(is_candidate) {
             return false;
         }
@@ -90,8 +89,8 @@ impl Relay {
     ) -> MoveStatus {
         let (source, balancer, inbound_state) =
             (migration.source, &mut self.balancer, self.forwarder.get_inbound_state());
-        let get_health = |session: SessionId| sessions[Slot::from(session)].peer_health;
-        let rank = get_health(source).full_uplink_rank.map(|rank| f64::from(rank) / 256.0);
+        let rank =
+            sessions[Slot::from(source)].peer_health.full_uplink_rank.map(|rank| f64::from(rank) / 256.0);
         let (mut targets_by_origin, mut full_targets) = (BTreeMap::new(), BTreeMap::new());
         let mut status = MoveStatus::Complete;
         let utilisation = if policy == Policy::Idle { 0.0 } else { TARGET_UTILISATION };
@@ -105,7 +104,7 @@ impl Relay {
                     Vec::from_iter(self.router.iter_loop_free_sessions(request.origin).filter(|&session| {
                         session != source
                             && self.router.has_min_uptime(context.now, session)
-                            && !get_health(session).is_short_of_cpu
+                            && !context.reactions.is_behind(session.into())
                             && (policy != Policy::Idle || balancer.is_idle(context.now, session))
                     }));
                 targets.sort_by_key(|session| balancer.probe_batch.is_slow(context.now, *session));
@@ -157,7 +156,7 @@ impl Relay {
         }
     }
 
-    fn move_shares(
+    pub(super) fn move_shares(
         &mut self,
         context: &mut Context,
         origin: OriginId,
@@ -179,7 +178,7 @@ impl Relay {
     }
 
     /// Makes more paths to `origin` feasible.
-    fn search_paths(
+    pub(super) fn search_paths(
         &mut self,
         context: &mut Context,
         origin: OriginId,

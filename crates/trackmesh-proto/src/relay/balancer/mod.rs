@@ -12,8 +12,9 @@ mod probe_batch;
 mod probes;
 mod reports;
 mod sample;
+mod shedding;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use self::capacities::Capacities;
@@ -24,6 +25,8 @@ use self::migration::{LoadMigration, PENALTY_DELAY};
 use self::paused_paths::PausedPaths;
 use self::probe_batch::ProbeBatch;
 pub(super) use self::sample::{Measurement, Samples};
+use self::shedding::REMOTE_SHORTAGE_DELAY;
+use crate::context::Context;
 use crate::node::Node;
 use crate::prober::Prober;
 use crate::relay::role::Relay;
@@ -57,6 +60,8 @@ pub(super) struct Balancer {
     probe_batch: ProbeBatch,
     /// As of the last heartbeat.
     has_saturated_upstreams: bool,
+    /// The fraction of an origin that is still to leave an upstream which is behind.
+    leaving_count: f64,
     rng: fastrand::Rng,
 }
 
@@ -75,6 +80,7 @@ impl Balancer {
             capacities,
             paused_paths: PausedPaths::default(),
             probe_batch: ProbeBatch::default(),
+            leaving_count: fastrand::Rng::with_seed(!seed).f64(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -95,7 +101,8 @@ impl Balancer {
 }
 
 impl Relay {
-    pub fn forget_session_load(&mut self, session: SessionId) {
+    pub fn forget_session_load(&mut self, context: &mut Context, session: SessionId) {
+        context.reactions.remove_session(session.into());
         self.forwarder.get_samples_mut().remove(session.into());
         self.balancer.histories.remove(&session);
         self.balancer.migrations.remove(&session);
@@ -113,7 +120,7 @@ impl Relay {
         migrations.retain(|_, migration| self.migrate_load(node, migration));
         self.balancer.migrations = migrations;
         for (origin, _) in Vec::from_iter(self.balancer.return_times.extract_if(.., |_, time| *time <= now)) {
-            self.return_interest(node, origin);
+            self.return_interest(&mut node.context, origin);
         }
         let retry_time = (!self.balancer.migrations.is_empty()).then_some(now + RETRY_INTERVAL);
         let sample_deadlines = self.forwarder.get_samples().iter_deadlines().map(|entry| entry.0);
@@ -141,7 +148,7 @@ impl Relay {
             self.forwarder.get_samples_mut().remove(slot);
             return self.report_lag(context, slot, &measurement);
         }
-        let mut load = balancer.capacities.measure_load(
+        let load = balancer.capacities.measure_load(
             context,
             self.forwarder.get_inbound_state(),
             session,
@@ -157,37 +164,58 @@ impl Relay {
             history.add_sample(now, &load, peer_health),
             measurement.affects_all_origins || peer_health.is_short_of_cpu,
         );
-        if condition.is_some_and(|condition| condition.is_overloaded)
-            && peer_health.is_short_of_cpu
-            && history.try_correct_load(now, &load, context.timers.get_default_max_lag())
-        {
-            load.assume_excess();
-        }
+        context.reactions.record_shortage(now, slot, peer_health.find_shortage());
+        // A shortage further upstream does not explain a queue on this link.
+        let shortage_distance = context
+            .reactions
+            .find_shortage(slot)
+            .filter(|distance| *distance == 0 || !measurement.has_link_queue);
+        let is_behind = shortage_distance.is_some();
+        // The relays next to a shortage go first.
+        let is_step_due = condition.zip(shortage_distance).is_some_and(|(condition, distance)| {
+            (distance == 0 || condition.duration >= REMOTE_SHORTAGE_DELAY) && history.try_start_step(now)
+        });
         self.report_lag(context, slot, &measurement);
-        if measurement.has_queue && load.get_spare_rate() < 0 {
+        if !is_behind && measurement.has_queue && load.get_spare_rate() < 0 {
             self.probe_batch_paths(context, session, &load);
-        }
-        if condition.is_some() || measurement.has_queue {
-            self.balancer.capacities.record_measurement(now, session, measurement);
         }
         if let Some(condition) = condition {
             self.balancer.probers.entry(session).or_default().record_overload(now);
             self.select_kept_sources(context, session, &load, condition);
-            // By then a move to another neighbour would have ended it.
-            if condition.is_overloaded && condition.duration >= PENALTY_DELAY / 2 {
-                self.report_overload(context, slot, &load);
-            }
-            self.balancer
-                .migrations
-                .insert(session, LoadMigration { source: session, condition, load, affects_all_origins });
+        }
+        let migration = condition.map(|condition| LoadMigration {
+            source: session,
+            condition,
+            load,
+            affects_all_origins,
+        });
+        if let Some(migration) = migration.as_ref().filter(|_| is_step_due) {
+            self.shed_load(context, sessions, migration, &measurement);
+        }
+        if !is_behind && (condition.is_some() || measurement.has_queue) {
+            self.balancer.capacities.record_measurement(now, session, measurement);
+        }
+        let Some(migration @ LoadMigration { condition, .. }) = migration else { return };
+        // By then a move to another neighbour would have ended it.
+        let report_delay = if is_behind { REMOTE_SHORTAGE_DELAY } else { PENALTY_DELAY / 2 };
+        if condition.is_overloaded && condition.duration >= report_delay {
+            // Its clients need not move for an origin that this relay can move itself.
+            let mut origins = BTreeSet::from_iter(migration.load.list_origins());
+            origins.retain(|origin| {
+                !is_behind || self.find_other_upstream(context, sessions, *origin, session).is_none()
+            });
+            self.report_overload(context, slot, &migration.load, &origins);
+        }
+        if !is_behind {
+            self.balancer.migrations.insert(session, migration);
         }
     }
 
     /// Takes one step back toward the cheapest path. The penalty goes last, because it makes the other paths feasible.
-    fn return_interest(&mut self, Node { context, sessions, .. }: &mut Node, origin: OriginId) {
+    fn return_interest(&mut self, context: &mut Context, origin: OriginId) {
         let is_full = |session: SessionId| {
             self.forwarder.get_samples().is_lagging(session.into())
-                || sessions[Slot::from(session)].peer_health.is_short_of_cpu
+                || context.reactions.is_behind(session.into())
         };
         let must_wait = is_short_of_cpu(context)
             || matches!(self.router.get_upstream(origin), Upstream::Session(session) if is_full(session));

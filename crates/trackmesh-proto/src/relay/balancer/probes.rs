@@ -41,7 +41,9 @@ impl Relay {
         let balancer = &mut self.balancer;
         if let Some(&origin) = load.list_origins().first() {
             let sessions = Vec::from_iter(self.router.iter_loop_free_sessions(origin).filter(|session| {
-                *session != source && balancer.capacities.get_measurement(context.now, *session).is_none()
+                *session != source
+                    && !context.reactions.is_behind((*session).into())
+                    && balancer.capacities.get_measurement(context.now, *session).is_none()
             }));
             balancer.probe_batch.start_probes(
                 context,
@@ -54,7 +56,7 @@ impl Relay {
 
     /// Answers `PROBE` or `UPLINK_PROBE` at the end of its path, or returns the slot to which it goes on. A padded one is
     /// dropped where the path is known to be full. A client's path ends where the relay no longer knows its next hop.
-    pub fn route_probe(&self, node: &Node, query: &mut Query, is_from_client: bool) -> Option<Slot> {
+    pub fn route_probe(&self, node: &mut Node, query: &mut Query, is_from_client: bool) -> Option<Slot> {
         let (now, inbound_state) = (node.now(), self.forwarder.get_inbound_state());
         let (is_padded, next_hop, is_lagging, answer) = match &mut query.body {
             QueryBody::Probe { is_padded } => {
@@ -82,6 +84,7 @@ impl Relay {
         let is_probe_batch = query.query_id >= FIRST_QUERY_ID;
         let is_uplink_full = now < self.balancer.uplink_full_until && !is_probe_batch;
         if is_short_of_cpu(&node.context)
+            || next_hop.is_some_and(|slot| !node.context.reactions.try_spend(slot, 1))
             || is_padded && (is_lagging || is_uplink_full)
             || is_probe_batch && is_from_client
         {

@@ -12,20 +12,16 @@ use crate::local_health::MIN_OVERLOAD_LAG;
 use crate::relay::role::Relay;
 use crate::responder::TrackProvider;
 use crate::routing::Upstream;
-use crate::session::SessionTable;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::{Chunk, Query, QueryBody, RouteState};
-use crate::{OriginId, Prefix, Scope, SessionId, Timestamp};
+use crate::{OriginId, Scope, SessionId, Timestamp};
 
 /// Bounds the `OVERLOAD` messages that one sample sends upstream, and those that it sends to local publishers.
 const MAX_PUBLISHER_REPORTS: usize = 256;
 
 /// Bounds the tracks, and their readers, that are visited for one `OVERLOAD`.
 const MAX_READER_VISITS: usize = 256;
-
-/// The paths to this many origins stand for all of a relay's paths.
-const SAMPLED_ORIGIN_COUNT: usize = 8;
 
 /// Who has been told of which source.
 #[derive(Default)]
@@ -39,30 +35,16 @@ struct Reports {
 }
 
 impl Relay {
-    /// Returns whether each loop-free path to other origins crosses a relay that is short of CPU,
-    /// so that no client gains a path here.
-    pub(super) fn has_saturated_upstreams(&self, sessions: &SessionTable) -> bool {
-        let get_health = |session: SessionId| sessions[Slot::from(session)].peer_health;
-        // This also keeps a cycle of relays from sustaining each other's flags.
-        if !self.neighbours.values().any(|session| get_health(*session).is_short_of_cpu) {
-            return false;
-        }
-        let origins =
-            self.router.find_origins(&Prefix::root()).into_iter().filter(|origin| *origin != self.origin);
-        let mut upstreams = origins
-            .take(SAMPLED_ORIGIN_COUNT)
-            .flat_map(|origin| self.router.iter_loop_free_sessions(origin))
-            .peekable();
-        upstreams.peek().is_some()
-            && upstreams
-                .map(get_health)
-                .all(|health| health.is_short_of_cpu || health.has_saturated_upstreams)
-    }
-
-    /// Reports each source in `load` that lags on the session in `slot`.
-    pub(super) fn report_overload(&self, context: &mut Context, slot: Slot, load: &Load) {
+    /// Reports each source of `origins` in `load` that lags on the session in `slot`.
+    pub(super) fn report_overload(
+        &self,
+        context: &mut Context,
+        slot: Slot,
+        load: &Load,
+        origins: &BTreeSet<OriginId>,
+    ) {
         let (inbound_state, mut reports) = (self.forwarder.get_inbound_state(), Reports::default());
-        let (requester, origins) = (&inbound_state.fan_in[slot], BTreeSet::from_iter(load.list_origins()));
+        let requester = &inbound_state.fan_in[slot];
         for (inbound, _) in requester.iter_sampled_tracks() {
             context.budget.spend(Work::Visit, 1);
             let track = &inbound_state.store[inbound.id];
@@ -157,7 +139,10 @@ impl Relay {
                 .find(|slot| inbound_state.stall_detector.has_source(*slot, source_id)),
             false => inbound_state.find_upstream_slot(scope),
         };
-        let slot = slot.filter(|slot| !self.balancer.kept_sources.contains(now, *slot, source_id))?;
+        let slot = slot.filter(|slot| {
+            !self.balancer.kept_sources.contains(now, *slot, source_id)
+                && context.reactions.try_spend(*slot, 1)
+        })?;
         *throughput = self.find_upstream_throughput(now, scope).unwrap_or(u64::MAX).min(*throughput);
         if self.is_upstream_lagging(scope) {
             *relay = self.origin;
@@ -234,10 +219,14 @@ impl Relay {
         if !has_readers || reports.sources.len() == MAX_PUBLISHER_REPORTS {
             return;
         }
-        // No other origin avoids upstreams that are all short of CPU, and forwarding the report would add to their load.
+        // A publisher that moves makes every relay list its tracks again, which adds to a shortage of CPU beyond its origin.
+        let origin_session = scope.get_origin().and_then(|origin| self.neighbours.get(&origin));
+        let is_origin = |slot| origin_session.is_some_and(|session| Slot::from(*session) == slot);
         if reports.sources.insert((scope.get_origin(), source_id))
             && !self.balancer.has_saturated_upstreams
             && let Some(slot) = inbound_state.find_upstream_slot(scope)
+            && (!context.reactions.is_behind(slot) || is_origin(slot))
+            && context.reactions.try_spend(slot, 1)
         {
             context.try_send_message(slot, build_message(scope, source_id));
         }

@@ -20,6 +20,8 @@ const MIN_QUEUE_LAG: u8 = 4;
 /// This many consecutive samples with that lag show a standing queue.
 const SATURATED_COUNT: usize = 5;
 const MIN_SATURATED_LAG: u8 = 6;
+/// The growth of the lag is measured over this many samples.
+const GROWTH_SAMPLE_COUNT: usize = 3;
 
 /// It has an entry only for the sessions that lag, so other chunks cost two comparisons.
 #[derive(Debug, Default)]
@@ -35,6 +37,8 @@ struct Sample {
     results: VecDeque<(i64, u8)>,
     /// The highest in the sample.
     link_delay: u8,
+    /// Whether the link itself lagged in the last sample.
+    has_link_queue: bool,
 }
 
 #[derive(Debug, Default)]
@@ -54,11 +58,20 @@ pub(in crate::relay) struct Measurement {
     /// Without a queue, `capacity` is only a lower bound.
     pub has_queue: bool,
     pub lag: Duration,
+    /// By how many seconds `lag` has recently grown in each second.
+    pub lag_growth: f64,
+    pub has_link_queue: bool,
     /// Whether the link itself lags, or several origins do and no other has traffic.
     pub affects_all_origins: bool,
 }
 
 impl Sample {
+    fn compute_lag_growth(&self) -> f64 {
+        let index = (self.results.len() - 1).min(GROWTH_SAMPLE_COUNT);
+        let [lag, old_lag] = [0, index].map(|index| Chunk::decode_delay(self.results[index].1).as_secs_f64());
+        (lag - old_lag) / (SAMPLE_DURATION.as_secs_f64() * index.max(1) as f64)
+    }
+
     /// Returns the median throughput under a standing queue. A burst from a cache downstream of the bottleneck exceeds it.
     fn find_saturated_capacity(&self) -> Option<i64> {
         let results =
@@ -131,6 +144,14 @@ impl Samples {
         self.0.contains_key(&slot)
     }
 
+    /// Returns the part of the origins on the session in `slot` that lag, unless the link of `requester` explains that.
+    pub(super) fn get_late_ratio(&self, slot: Slot, requester: &Requester) -> f64 {
+        self.0.get(&slot).filter(|sample| !sample.has_link_queue).map_or(0.0, |sample| {
+            let late_count = sample.origins.values().filter(|traffic| traffic.lag >= MIN_SAMPLED_LAG).count();
+            (late_count as f64 / iter_requested_origins(requester).count().max(1) as f64).min(1.0)
+        })
+    }
+
     pub(super) fn remove(&mut self, slot: Slot) {
         self.0.remove(&slot);
     }
@@ -160,6 +181,7 @@ impl Samples {
             traffic.lag >= MIN_SAMPLED_LAG
         });
         let lag = sample.origins.values().map(|traffic| traffic.lag).max()?;
+        sample.has_link_queue = link_delay >= MIN_SAMPLED_LAG;
         let [previous, mut current] = sample.periods;
         current.1 = sample.origins.values_mut().map(|traffic| std::mem::take(&mut traffic.byte_count)).sum();
         let throughput = (previous.1 + current.1) as f64 / now.duration_since(previous.0).as_secs_f64();
@@ -175,6 +197,8 @@ impl Samples {
             capacity: saturated_capacity.or(sample.results.iter().map(|result| result.0).max())?.max(1),
             has_queue: sample.results.get(1).is_some_and(|result| result.1.min(lag) >= MIN_QUEUE_LAG),
             lag: Chunk::decode_delay(lag),
+            has_link_queue: sample.has_link_queue,
+            lag_growth: sample.compute_lag_growth(),
             affects_all_origins: link_delay >= MIN_SAMPLED_LAG || sample.origins.len() >= origin_count.max(2),
         };
         self.0.insert(slot, Sample { deadline: now + SAMPLE_DURATION, ..sample });

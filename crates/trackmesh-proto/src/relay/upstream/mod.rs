@@ -33,7 +33,7 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(20);
 #[derive(Debug)]
 pub(super) struct UpstreamSelector {
     classes: ClassSet,
-    next_hops: HashMap<OriginId, Upstream>,
+    next_hops: BTreeMap<OriginId, Upstream>,
     /// An origin without an entry is unreachable.
     upstreams: HashMap<Scope, Upstream>,
     /// The closed sessions that `next_hops` and `upstreams` may name, until the router has updated every origin.
@@ -69,7 +69,7 @@ impl UpstreamSelector {
         let (interests, handovers, previous, events) = Default::default();
         let upstreams = HashMap::from_iter([(local_origin.into(), Upstream::Local)]);
         Self {
-            next_hops: HashMap::from_iter([(local_origin, Upstream::Local)]),
+            next_hops: BTreeMap::from_iter([(local_origin, Upstream::Local)]),
             classes: ClassSet::default(),
             upstreams,
             closed_sessions: BTreeSet::new(),
@@ -128,12 +128,18 @@ impl UpstreamSelector {
         context.statistics.add(Counter::UpstreamChanges, has_changed.into());
     }
 
+    /// Iterates over the origins that have a next hop, in order.
+    pub fn iter_remote_origins(&self) -> impl Iterator<Item = OriginId> {
+        self.next_hops
+            .iter()
+            .filter(|(_, upstream)| matches!(upstream, Upstream::Session(_)))
+            .map(|(origin, _)| *origin)
+    }
+
     /// Lists the origins whose next hop is `session`, in order.
     pub fn list_origins_through(&self, session: SessionId) -> Vec<OriginId> {
         let entries = self.next_hops.iter().filter(|(_, upstream)| **upstream == Upstream::Session(session));
-        let mut origins = Vec::from_iter(entries.map(|(origin, _)| *origin));
-        origins.sort_unstable();
-        origins
+        entries.map(|(origin, _)| *origin).collect()
     }
 
     /// Returns whether `class` is new.

@@ -143,7 +143,12 @@ impl ScriptedSessionMessage {
             }
             Self::Lag { delay } => SessionMessage::Lag { scope, delay },
             Self::Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank } => {
-                SessionMessage::Health(Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank })
+                SessionMessage::Health(Health {
+                    is_short_of_cpu,
+                    has_saturated_upstreams,
+                    full_uplink_rank,
+                    shortage_distance: 0,
+                })
             }
             Self::OriginStop { age } => {
                 SessionMessage::OriginStop { origin: get_origin(scope), age: age.to_duration() }

@@ -1,0 +1,75 @@
+//! Match nights on hubs that are charged for their computation. Reactions to lag must not sustain it (R12, T16, T18).
+
+use trackmesh_sim::replay::{Replay, Totals};
+use trackmesh_sim::world::Transfer;
+use trackmesh_trace::Trace;
+use trackmesh_trace::generate::{Options, Scenario, generate_trace};
+
+use crate::common::*;
+use crate::grid::*;
+
+/// Returns an eighth of T18's mesh, with a thirtieth of its traffic.
+fn generate_match_night(duration_s: u64, restart_waves: Option<u64>) -> Trace {
+    let options = Options {
+        relays: Some(24),
+        regions: Some(2),
+        origins: Some(24),
+        tracks: Some(1_000),
+        subscribers: Some(44),
+        recorders: Some(4),
+        backup_hub_cost: Some(20),
+        peer_rings: true,
+        publish_rate: 9_000,
+        duration: Some(seconds(duration_s)),
+        hub_crashes: restart_waves.is_none().then_some(0),
+        restart_waves,
+        seed: 5,
+        ..Options::new(Scenario::MatchNight)
+    };
+    generate_trace(&options).expect("the options are valid")
+}
+
+/// Gives each hub and core its own host.
+fn start_replay(trace: &Trace, cost_factor: f64) -> Result<(Replay<'_>, Vec<NodeId>)> {
+    let mut replay = Replay::new(trace, 1)?;
+    let world = &mut replay.world;
+    let relays = Vec::from_iter(world.iter_relays().filter(|relay| !world.get_name(*relay).contains("edge")));
+    for relay in &relays {
+        world.add_host(HostConfig { core_count: 1, cost_factor }, &[*relay]);
+    }
+    Ok((replay, relays))
+}
+
+/// The first hub of a region is saturated by the opening joins and by each failover, and its partner is idle.
+#[test]
+fn restart_waves_on_nearly_saturated_hubs_lose_nothing() -> Result<()> {
+    let trace = generate_match_night(30, Some(8));
+    let (mut replay, _) = start_replay(&trace, 15.0)?;
+    let Totals { gap_count, lost_track_count, timeout_count, .. } = replay.run_until(seconds(28))?;
+    assert_eq!([gap_count, lost_track_count, timeout_count], [0; 3]);
+    assert_at_most("delay after the waves", replay.run_until(seconds(30))?.get_delay(0.99), millis(100));
+    Ok(())
+}
+
+/// Every hub of a region would be saturated by its part of the load, so no move can help.
+#[test]
+fn reactions_cost_little_when_every_hub_is_saturated() -> Result<()> {
+    let trace = generate_match_night(16, None);
+    let run_trace = |allows_moves: bool| -> Result<(Totals, u64)> {
+        let (mut replay, relays) = start_replay(&trace, 30.0)?;
+        if !allows_moves {
+            replay.world.report_permanent_cpu_shortage();
+        }
+        let totals = replay.run_until(seconds(16))?;
+        let counts = relays.into_iter().flat_map(|relay| replay.world.take_message_counts(relay));
+        let edit_count =
+            counts.filter(|(key, _)| *key == (Transfer::Read, "EDIT")).map(|(_, count)| count).sum();
+        Ok((totals, edit_count))
+    };
+    let (baseline, moves) = rayon::join(|| run_trace(false), || run_trace(true));
+    let ((baseline, baseline_edit_count), (totals, edit_count)) = (baseline?, moves?);
+    assert_at_most("required frames", baseline.frame_count * 95 / 100, totals.frame_count);
+    assert_at_most("edits", edit_count, 2 * baseline_edit_count);
+    assert_eq!([totals.lost_track_count, totals.timeout_count], [0; 2]);
+    Ok(())
+}
