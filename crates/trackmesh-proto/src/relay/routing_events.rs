@@ -18,7 +18,8 @@ impl Relay {
         if !self.router.has_stale_origins() {
             self.forwarder.get_supply_mut().upstreams.clear_closed_sessions();
         }
-        self.forwarder.check_assignments(&mut node.context, &self.router);
+        let origins = self.router.take_changed_origins();
+        self.forwarder.check_assignments(&mut node.context, &self.router, origins);
         let partition = self.router.get_partition();
         if std::mem::replace(&mut self.partition, partition) != partition {
             for session in node.sessions.iter().filter(|session| self.admission.is_client(session.id)) {

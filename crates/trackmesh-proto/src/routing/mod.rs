@@ -130,6 +130,8 @@ pub struct Router {
     last_outage_at: Option<Timestamp>,
     id_conflict_detector: IdConflictDetector,
     events: VecDeque<RoutingEvent>,
+    /// The origins whose paths or feasibility may have changed since the last `take_changed_origins`. `None` stands for all.
+    changed_origins: Option<Vec<OriginId>>,
     counters: Counters,
 }
 
@@ -155,6 +157,7 @@ impl Router {
             origins: OriginTable::new(origin, config.id.clone()),
             reachable_origins: BTreeSet::new(),
             stale_origins: StaleOrigins::default(),
+            changed_origins: None,
             timeout_time: Timestamp::ZERO,
             hold_downs: HoldDowns::default(),
             hop_table: HopTable::default(),
@@ -210,6 +213,7 @@ impl Router {
     pub fn remove_neighbour(&mut self, now: Timestamp, session: SessionId) {
         let Some(neighbour) = self.neighbours.find(session) else { return };
         self.neighbours.close(neighbour);
+        self.changed_origins = None;
         self.remove_filter(neighbour);
         self.schedule_digests(now);
         self.invalidate_neighbour(neighbour);
@@ -223,6 +227,7 @@ impl Router {
             return;
         }
         self.neighbours[neighbour].is_usable = is_usable;
+        self.changed_origins = None;
         if is_usable {
             self.neighbours[neighbour].usable_since = now;
             self.neighbours[neighbour].has_stalled = true;

@@ -72,6 +72,11 @@ impl Router {
         })
     }
 
+    /// Returns the origins for which [`Self::is_loop_free`] may have changed since the last call, or `None` for all.
+    pub fn take_changed_origins(&mut self) -> Option<Vec<OriginId>> {
+        self.changed_origins.replace(Vec::new())
+    }
+
     /// Iterates over the sessions for which [`Self::is_loop_free`] holds, cheapest first.
     pub fn iter_loop_free_sessions(&self, origin: OriginId) -> impl Iterator<Item = SessionId> {
         let origin = self.origins.find(origin);

@@ -48,6 +48,9 @@ impl Origin {
 impl Router {
     /// Selects the path to a remote origin, and updates everything that depends on it.
     pub(super) fn select_path(&mut self, now: Timestamp, origin: OriginIndex, change: Option<PathChange>) {
+        if let Some(origins) = &mut self.changed_origins {
+            origins.push(self.origins[origin].id);
+        }
         // A hold ignores the cheaper paths, and a stale origin has other changes, so `change` does not suffice to rank them.
         let candidates =
             match self.origins[origin].held_until.is_some() || self.stale_origins.contains(origin) {

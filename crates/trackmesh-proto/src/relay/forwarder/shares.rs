@@ -4,6 +4,7 @@ use crate::InterestClass;
 use crate::OriginId;
 use crate::Scope;
 use crate::SessionId;
+use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::forwarder::Forwarder;
 use crate::routing::Router;
@@ -104,11 +105,25 @@ impl Forwarder {
     }
 
     /// Suspends the secondary upstreams that could form a loop, and restores those that no longer can. It must follow
-    /// each change of the router.
-    pub fn check_assignments(&mut self, context: &mut Context, router: &Router) {
-        for origin in Vec::from_iter(self.assignments.keys().copied()) {
-            self.change_assignment(context, router, origin, |_| {});
+    /// each change of the router, with the `origins` that this concerns, or `None` for all.
+    pub fn check_assignments(
+        &mut self,
+        context: &mut Context,
+        router: &Router,
+        origins: Option<Vec<OriginId>>,
+    ) {
+        for origin in origins.unwrap_or_else(|| self.assignments.keys().copied().collect()) {
+            if self.assignments.contains_key(&origin) {
+                context.budget.spend(Work::Visit, 1);
+                self.change_assignment(context, router, origin, |_| {});
+            }
         }
+        debug_assert!(
+            self.assignments.iter().all(|(origin, assignment)| {
+                assignment.active.iter().flatten().all(|session| router.is_loop_free(*origin, *session))
+            }),
+            "`origins` omits one whose secondary upstream is no longer loop-free"
+        );
     }
 
     fn change_assignment(
