@@ -8,6 +8,7 @@ use crate::batch::Batch;
 use crate::cache::{CachedRecord, RecordRun};
 use crate::context::Context;
 use crate::interest::DirectionState;
+use crate::slot::Slot;
 use crate::statistics::{Counter, Statistics};
 use crate::store::{EntryId, Eviction, Track};
 use crate::wire::Chunk;
@@ -248,8 +249,14 @@ impl Responder {
         let get_wait = |arrival: Timestamp| context.now.duration_since(arrival.max(cursor.changed_at));
         let exceeds_class_lag = |wait| self.exceeds_class_lag(cursor, track.queue_delay, wait);
         let wait = get_wait(record.get_arrival());
+        // Without the CPU for its own backlog, a relay does not add a whole `max_lag` to that of the hops before it.
+        let counts_upstream_wait =
+            wait >= self.policy.max_lag / 4 && context.reactions.is_short_of_cpu(Slot::LOCAL);
+        let get_upstream_wait = |record: CachedRecord<'_>| {
+            Chunk::decode_delay(if counts_upstream_wait { record.get_status().queue_delay } else { 0 })
+        };
         // A group in progress is finished first, unless the next one is late too.
-        let is_late = (record.is_boundary() && wait >= self.policy.max_lag)
+        let is_late = (record.is_boundary() && wait + get_upstream_wait(record) >= self.policy.max_lag)
             || (exceeds_class_lag(wait)
                 && track
                     .log
@@ -268,7 +275,8 @@ impl Responder {
             .take_while(|(start, _)| !is_requested && start.seq < track.join.seq);
         let (mut last_late, mut end) = (None, track.join);
         for (start, arrival) in boundaries {
-            if get_wait(arrival) < self.policy.max_lag / 2 {
+            let upstream_wait = track.log.get(start.seq).map_or(Duration::ZERO, get_upstream_wait);
+            if get_wait(arrival) + upstream_wait < self.policy.max_lag / 2 {
                 end = start;
                 break;
             }

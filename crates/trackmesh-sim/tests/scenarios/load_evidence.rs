@@ -79,3 +79,22 @@ fn relay_leaves_a_slow_path_only_once_it_is_not_short_of_cpu() {
         check_recovery(simulation, start, SETTLING_TIME)
     });
 }
+
+/// Both links of the hub are full, and the second more so. With CPU to spare, each hop may add `max_lag`.
+#[test]
+fn relay_that_is_short_of_cpu_counts_the_upstream_lag_toward_max_lag() {
+    run_cases([false, true], |simulation, &is_short_of_cpu| {
+        let mesh = ParallelPaths::start(simulation, &[10], build_link(1, BUFFER_SIZES[0]), "/league")?;
+        simulation.publish_track(mesh.publisher, "/league/camera", Encoding::Constant.build_pattern(3_000));
+        simulation.oracle.conditions.allows_loss = true;
+        limit_link(simulation, [mesh.origin, mesh.hubs[0]], Some(2_200));
+        limit_link(simulation, [mesh.hubs[0], mesh.edge], Some(1_200));
+        set_cpu_shortage(&mut simulation.world, mesh.hubs[0], is_short_of_cpu);
+        let start = simulation.world.now();
+        simulation.run_for(seconds(30))?;
+        let lag = measure_lag(simulation, "/", start..simulation.world.now());
+        // The group in progress is finished first, which takes 2.5 s.
+        ensure!((lag <= seconds(12)) == is_short_of_cpu, "the longest lag is {lag:?}");
+        Ok(())
+    });
+}
