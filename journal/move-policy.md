@@ -47,7 +47,7 @@ A relay also reports a shortage if short pauses take over a quarter of its time,
 
 | A neighbour reports | The relay |
 |---|---|
-| `is_short_of_cpu` | Moves nothing to it. If its session is overloaded, or lags after a second of that report, all origins leave it. |
+| `is_short_of_cpu` | Moves nothing to it. If its session is overloaded, or lags after a second of that report, origins leave it [in steps](reaction-budget.md). |
 | `has_full_uplink`: its output lags to most of its readers | Moves only its part of the excess, which all those readers see. Those with the lowest `rank` leave first. |
 
 **Probes.** While a neighbour's measured capacity prevents a move, the relay sends bursts of `PROBE` through it. The origin answers

@@ -55,3 +55,24 @@ None of those tests was wrong. With the bounds restored, the logic of e462f3f pa
 
 At first every link of a host with limited cores counted as slow, which excused late frames and missing notices even while it was idle.
 Now a link is slow only while the thread at either end has been runnable for 100 ms without sleeping. `cpu_overload` passes unchanged.
+
+## Counted work
+
+Messages alone left every scan free, so the simulator showed no collapse in which being late creates work. Three ways to charge for the rest were considered:
+
+| Option | Result |
+|---|---|
+| The measured time of each call | A prototype found the collapses of the control plane with it. A seed no longer determines the run, so no test can use it. |
+| A total in each endpoint's context | Not built. Eviction, the router and snapshots have budgets of their own, and each would have to pass its total on. |
+| **One thread-local total in `WorkBudget::spend`** | It covers every budget, and no decision reads it. `get_counted_work` also lets a test bound the work of any call. |
+
+The budgets also count the handling of control messages, so an iteration pays the greater of the two estimates and not their sum. The tests of `cpu_overload` and `cpu_failover`
+pass with their cost factors unchanged. A scan that spends no budget is still free.
+
+Two faults of the model surfaced:
+
+- A node on a host finished all its sliced work before it read again. It now runs one slice in each iteration, as the drivers do, which makes [the state between two slices](closed-sessions.md) reachable.
+- A restarted process kept the `CpuMonitor` of its predecessor. With an earlier clock it never sampled again, so a hub that was killed while saturated reported a shortage at 3% load.
+  That was first taken for a deadlock of the health flags.
+
+`replay.rs` runs a whole trace on such hosts, without the oracle. A trace of 48 relays, 4,000 tracks and 200,000 delivered frames a second takes about 60 s of one core for 36 s.
