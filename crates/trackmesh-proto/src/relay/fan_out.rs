@@ -2,18 +2,20 @@
 //!
 //! A closed session leaves the indexes in slices. Every iterator here skips it from the moment of its close.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
 
 use smallvec::SmallVec;
 
+use super::core_requests::CoreRequest;
 use super::reader_index::{Reader, ReaderIndex};
 use crate::collections::{HashMap, ShardedMap};
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::requester::PrefetchStage;
-use crate::responder::{Cursor, NewRecords, Responder};
+use crate::responder::{Cursor, NewRecords, Responder, ResponderEvent};
 use crate::slot::{Slot, SlotTable};
-use crate::store::{Readers, Track, TrackId};
+use crate::store::{PREFETCH_LENGTH, Readers, Track, TrackId};
 use crate::{Path, Prefix, Scope, Seq};
 
 #[derive(Debug, Default)]
@@ -24,6 +26,9 @@ pub(super) struct FanOut {
     /// The sorted sessions that have each prefix in their interest set.
     interest: HashMap<Scope, ShardedMap<Prefix, SmallVec<[Slot; 4]>>>,
     readers: ReaderIndex,
+    /// The sessions that may have deferred announcements.
+    pub(super) deferring_slots: BTreeSet<Slot>,
+    pub(super) requests: VecDeque<CoreRequest>,
 }
 
 impl FanOut {
@@ -73,6 +78,18 @@ impl FanOut {
         self.readers.set_active(id, reader, is_active);
     }
 
+    /// Prefetches the parts of the index that the unread events of a responder will change.
+    #[inline]
+    pub fn prefetch_changed_cursors(&self, slot: Slot) {
+        for event in self.responders[slot].iter_events() {
+            if let ResponderEvent::CursorChanged { track, entry, .. }
+            | ResponderEvent::CursorRemoved { track, entry } = *event
+            {
+                self.readers.prefetch_reader(track, (slot, entry));
+            }
+        }
+    }
+
     pub fn has_interest(&self, scope: Scope) -> bool {
         self.interest.contains_key(&scope)
     }
@@ -115,8 +132,11 @@ impl FanOut {
 
     #[inline]
     pub fn handle_records(&mut self, context: &mut Context, id: TrackId, records: &NewRecords) {
-        for (slot, entry) in iter_open(self.readers.get_active(id), &self.is_open) {
-            self.responders[slot].handle_records(context, entry, records);
+        for readers in self.readers.get_active(id).chunks(PREFETCH_LENGTH) {
+            readers.iter().for_each(|(slot, entry)| self.responders[*slot].prefetch_flags(*entry));
+            for (slot, entry) in iter_open(readers, &self.is_open) {
+                self.responders[slot].handle_records(context, entry, records);
+            }
         }
     }
 

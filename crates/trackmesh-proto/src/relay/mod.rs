@@ -4,6 +4,7 @@ mod admission;
 mod awaited_demand;
 mod balancer;
 mod client_demand;
+mod core_requests;
 mod delivery_reports;
 mod demand;
 mod denial_removals;

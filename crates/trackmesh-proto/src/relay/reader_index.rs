@@ -59,6 +59,16 @@ impl ReaderIndex {
         }
     }
 
+    /// Prefetches what [`Self::set_active`] reads.
+    #[inline]
+    pub fn prefetch_reader(&self, id: TrackId, (slot, entry): Reader) {
+        let ReaderList { readers, active_count } = &self.by_track[id];
+        let position = self.positions[slot].get(entry.index()).copied().unwrap_or(NO_POSITION);
+        for position in [position, *active_count, (readers.len() as u32).wrapping_sub(1)] {
+            readers.get(position as usize).inspect(|reader| prefetch(*reader));
+        }
+    }
+
     /// Inserts `reader` if it is new, and moves it to the active or the inactive readers of track `id`.
     pub fn set_active(&mut self, id: TrackId, reader @ (slot, entry): Reader, is_active: bool) {
         let (list, positions) = (&mut self.by_track[id], &mut self.positions[slot]);

@@ -120,12 +120,11 @@ impl Responder {
         self.stopped_tracks.contains(&id) || self.deferred_tracks.contains(&id)
     }
 
-    pub fn has_deferred_announcements(&self) -> bool {
-        !self.deferred_tracks.is_empty()
-    }
-
     /// Schedules the announcements that have waited for an earlier epoch. Those that still must are deferred again.
     pub fn retry_deferred_announcements(&mut self, context: &mut Context, store: &TrackStore) {
+        if self.deferred_tracks.is_empty() {
+            return;
+        }
         context.budget.spend(Work::Visit, self.deferred_tracks.len());
         for id in std::mem::take(&mut self.deferred_tracks) {
             let Some(track) = store.get(id) else { continue };
@@ -152,6 +151,7 @@ impl Responder {
         batch: &mut Batch<'_>,
     ) {
         let mut visit_count = self.listings.fill_slice(provider.get_store(), self.state.get_synced());
+        self.prefetch_cursors(self.listings.iter_slice());
         let old_change_count = self.state.count_route_changes();
         let mut output = RouteOutput { batch, unparked: Vec::new(), last_timing: None };
         while output.batch.has_capacity()
@@ -232,6 +232,9 @@ impl Responder {
         if entry.is_none() && !self.policy.names_origins && (scopes.iter().any(is_deferred) || is_pending()) {
             context.timer_table.set_if_earlier(Timer::NewClaims, context.now + DEFERRAL_INTERVAL);
             self.stopped_tracks.remove(&id);
+            if self.deferred_tracks.is_empty() {
+                self.events.push_back(ResponderEvent::AnnouncementDeferred);
+            }
             self.deferred_tracks.insert(id);
             return;
         }

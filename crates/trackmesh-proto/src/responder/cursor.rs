@@ -124,6 +124,13 @@ impl Responder {
         entry
     }
 
+    /// Loads the cursors of the tracks `ids` into the CPU cache. In a loop that does nothing else, the misses overlap.
+    pub(super) fn prefetch_cursors<'a>(&self, ids: impl IntoIterator<Item = &'a TrackId>) {
+        for entry in ids.into_iter().filter_map(|id| self.cursors.find(*id)) {
+            self.scheduler.flags.prefetch(entry);
+        }
+    }
+
     /// Returns a cursor for a change after which it may not be steady.
     pub(super) fn modify_cursor(&mut self, entry: EntryId) -> &mut Cursor {
         self.scheduler.flags.set_steady(entry, false);

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use crate::cache::prefetch_slice;
 use crate::store::EntryId;
 
 /// The cursor is in one of the scheduler's queues of cursors.
@@ -24,6 +25,11 @@ impl CursorFlags {
             self.0.resize(entry.index() + 1, 0);
         }
         self.0[entry.index()] = 0;
+    }
+
+    #[inline]
+    pub fn prefetch(&self, entry: EntryId) {
+        prefetch_slice(self.0.get(entry.index()..=entry.index()).unwrap_or_default());
     }
 
     /// Returns false if the cursor has sent all that the store has for it.

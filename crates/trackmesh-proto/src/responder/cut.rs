@@ -59,7 +59,7 @@ impl Responder {
             }
             self.classes.insert(edit.scope.get_class());
             self.edit_parameters = edit.parameters.clone();
-            self.cut = Some((Cut::new(edit), edit_id).into());
+            self.start_cut(edit, edit_id);
             context.statistics.increment(Counter::EditsReceived);
         }
         self.advance_cut(context, store)
@@ -73,7 +73,14 @@ impl Responder {
             .iter()
             .map(|(scope, prefixes)| Edit::restrict(scope, prefixes, grant))
             .collect();
-        self.cut = Some((Cut::new(Edit::new(Scope::ANY)), self.state.last_edit_id).into());
+        self.start_cut(Edit::new(Scope::ANY), self.state.last_edit_id);
+    }
+
+    fn start_cut(&mut self, edit: Edit, edit_id: EditId) {
+        if self.policy.measures_joins {
+            self.request_times.start_edit(&edit);
+        }
+        self.cut = Some((Cut::new(edit), edit_id).into());
     }
 
     /// Returns whether an edit is partly applied. [`Self::advance_cut`] must then precede further input.
@@ -129,8 +136,10 @@ impl Responder {
                 }
                 Some(CutStep::Finished) => {
                     self.state.count_edit(scope, *edit_id);
-                    self.cut =
-                        self.grant_edits.pop().map(|edit| (Cut::new(edit), self.state.last_edit_id).into());
+                    self.cut = None;
+                    if let Some(edit) = self.grant_edits.pop() {
+                        self.start_cut(edit, self.state.last_edit_id);
+                    }
                     context.urgent.push(self.slot);
                 }
             }
@@ -176,6 +185,7 @@ impl Responder {
 
     fn park_routes(&mut self, context: &mut Context, store: &TrackStore, scope: Scope, ids: &[TrackId]) {
         context.budget.spend(Work::Visit, ids.len());
+        self.prefetch_cursors(ids);
         store.prefetch_tracks(ids);
         for id in ids {
             let Some(entry) = self.cursors.find(*id) else { continue };

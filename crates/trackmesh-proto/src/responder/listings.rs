@@ -185,6 +185,10 @@ impl Listings {
         skipped_count
     }
 
+    pub fn iter_slice(&self) -> impl Iterator<Item = &TrackId> {
+        self.slice.iter()
+    }
+
     /// Returns the next track, and whether it comes from [`Self::prepend_epochs`].
     pub fn pop_track(&mut self) -> Option<(TrackId, bool)> {
         let is_sorted = self.sorted_count > 0;

@@ -203,6 +203,8 @@ pub(crate) enum ResponderEvent {
     CursorRemoved { track: TrackId, entry: EntryId },
     /// The cursor waits for [`Responder::handle_records`] or [`Responder::wake_cursor`].
     RecordsMissing(MissingRecords),
+    /// [`Responder::retry_deferred_announcements`] must follow.
+    AnnouncementDeferred,
     /// The peer has no capacity for a route of `path` (E10).
     RouteRefused { scope: Scope, path: Path },
     /// A gap replaced records of the live stream.
@@ -324,6 +326,10 @@ impl Responder {
     #[inline]
     pub fn poll_event(&mut self) -> Option<ResponderEvent> {
         self.events.pop_front()
+    }
+
+    pub fn iter_events(&self) -> impl Iterator<Item = &ResponderEvent> + Clone {
+        self.events.iter()
     }
 
     /// Handles a message of the peer's requester. An error closes the session.

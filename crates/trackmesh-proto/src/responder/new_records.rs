@@ -69,6 +69,12 @@ impl NewRecords {
 }
 
 impl Responder {
+    /// Prefetches what [`Self::handle_records`] reads for a steady cursor.
+    #[inline]
+    pub fn prefetch_flags(&self, entry: EntryId) {
+        self.scheduler.flags.prefetch(entry);
+    }
+
     /// Queues the cursor of the track of `records`, if it needs them. It does not load a steady cursor.
     #[inline]
     pub fn handle_records(&mut self, context: &mut Context, entry: EntryId, records: &NewRecords) {

@@ -1,11 +1,12 @@
-//! The input, output and events of a relay's responders.
+//! The input and output of a relay's responders, and the answers to their requests.
 
 use super::{Forwarder, ForwarderEvent};
 use crate::batch::Batch;
 use crate::context::Context;
+use crate::relay::core_requests::CoreRequest;
 use crate::relay::demand::Change;
 use crate::relay::listing_waits::ListingKey;
-use crate::responder::{ResponderEvent, RouteChanges};
+use crate::responder::RouteChanges;
 use crate::slot::Slot;
 use crate::wire::TrackMessage;
 use crate::{CloseReason, PrefixSet};
@@ -17,19 +18,8 @@ impl Forwarder {
         slot: Slot,
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
-        match message {
-            TrackMessage::Fetch(_) => {
-                self.inbound_state.local_tracks.serve_until(context.now + context.timers.grace_period)
-            }
-            TrackMessage::Edit { is_last: true, .. }
-                if self.inbound_state.fan_in[slot].has_edits_in_flight() =>
-            {
-                self.fan_out[slot].count_crossing_edit()
-            }
-            _ => {}
-        }
-        let result = self.fan_out[slot].handle_message(context, &self.inbound_state.store, message);
-        self.handle_responder_events(context, slot);
+        let result = self.fan_out.handle_message(context, &self.inbound_state, slot, message);
+        self.handle_core_requests(context);
         result
     }
 
@@ -49,8 +39,8 @@ impl Forwarder {
         context: &mut Context,
         slot: Slot,
     ) -> Result<(), CloseReason> {
-        self.fan_out[slot].resume_input(context, &self.inbound_state.store)?;
-        self.handle_responder_events(context, slot);
+        self.fan_out.resume_input(context, &self.inbound_state, slot)?;
+        self.handle_core_requests(context);
         Ok(())
     }
 
@@ -63,70 +53,52 @@ impl Forwarder {
         batch: &mut Batch<'_>,
         route_changes: RouteChanges,
     ) -> bool {
-        let has_more = self.fan_out[slot].poll_transmit(context, &self.inbound_state, batch, route_changes);
-        self.handle_responder_events(context, slot);
+        let has_more = self.fan_out.poll_transmit(context, &self.inbound_state, slot, batch, route_changes);
+        self.handle_core_requests(context);
         has_more
     }
 
-    /// Handles [`crate::timer::Timer::CursorExpiry`], which may outlive the session in `slot`.
+    /// Handles [`crate::timer::Timer::CursorExpiry`].
     pub fn expire_cursors(&mut self, context: &mut Context, slot: Slot) {
-        self.fan_out[slot].expire_cursors(context, &self.inbound_state.store);
-        self.handle_responder_events(context, slot);
+        self.fan_out.expire_cursors(context, &self.inbound_state, slot);
     }
 
-    fn handle_responder_events(&mut self, context: &mut Context, slot: Slot) {
-        let mut missing_records = Vec::new();
-        while let Some(event) = self.fan_out[slot].poll_event() {
-            match event {
-                ResponderEvent::PrefixAdded { scope, prefix } => {
-                    let parameters = Some(self.fan_out[slot].get_edit_parameters())
-                        .filter(|parameters| !parameters.is_empty());
-                    self.edit_parameters.extend(parameters.map(|parameters| {
-                        (ListingKey { prefix: prefix.clone(), slot, scope }, parameters.clone())
-                    }));
+    /// Removes a prefix of a closed session.
+    pub(super) fn remove_interest(&mut self, context: &mut Context, key: ListingKey) {
+        self.fan_out.remove_interest(key);
+        self.handle_core_requests(context);
+    }
 
-                    self.forward_resume_cursors(context, slot, scope);
+    #[inline]
+    fn handle_core_requests(&mut self, context: &mut Context) {
+        while let Some(request) = self.fan_out.requests.pop_front() {
+            self.handle_core_request(context, request);
+        }
+    }
 
-                    self.fan_out.index_prefix(slot, scope, prefix.clone());
-                    self.change_interest(context, ListingKey { prefix, slot, scope }, Change::Add);
+    fn handle_core_request(&mut self, context: &mut Context, request: CoreRequest) {
+        match request {
+            CoreRequest::AddInterest { key, parameters, resume_cursors } => {
+                self.edit_parameters.extend((!parameters.is_empty()).then(|| (key.clone(), parameters)));
+                self.forward_resume_cursors(context, key.scope, resume_cursors);
+                self.change_interest(context, key, Change::Add);
+            }
+            CoreRequest::RemoveInterest { key, has_listing } => {
+                if !has_listing {
+                    self.listing_waits.remove(&key);
                 }
-                ResponderEvent::PrefixRemoved { scope, prefix } => {
-                    self.remove_interest(context, ListingKey { prefix, slot, scope })
-                }
-                ResponderEvent::CursorChanged { track, entry, is_active } => {
-                    self.fan_out.index_cursor(track, (slot, entry), is_active)
-                }
-                ResponderEvent::CursorRemoved { track, entry } => {
-                    self.fan_out.unindex_cursor(track, (slot, entry))
-                }
-                ResponderEvent::RecordsMissing(missing) => missing_records.push(missing),
-                ResponderEvent::RouteRefused { scope, path } => {
-                    super::refusals::send_refusal(context, slot, scope, path)
-                }
-                ResponderEvent::RecordsSkipped(_) => {}
-                ResponderEvent::RecordsLost { track, is_fetch } => {
-                    self.events.push_back(ForwarderEvent::GapForwarded { slot, track, is_fetch })
-                }
-                ResponderEvent::ListingUnsynced { scope, prefix } => {
-                    self.examine_listing(context, ListingKey { prefix, slot, scope })
-                }
+                self.edit_parameters.remove(&key);
+                self.change_interest(context, key, Change::Remove);
+            }
+            CoreRequest::ExamineListing(key) => self.examine_listing(context, key),
+            CoreRequest::FetchRecords(missing) => self.request_records(context, missing),
+            CoreRequest::KeepLocalTracks => {
+                self.inbound_state.local_tracks.serve_until(context.now + context.timers.grace_period)
+            }
+            CoreRequest::ReportGap { slot, track, is_fetch } => {
+                self.events.push_back(ForwarderEvent::GapForwarded { slot, track, is_fetch })
             }
         }
-        // A request may refresh its track, which needs the fan-out's index to be current.
-        missing_records.into_iter().for_each(|missing| self.request_records(context, missing));
-    }
-
-    pub(super) fn remove_interest(&mut self, context: &mut Context, key: ListingKey) {
-        // A session that closes during an edit also names prefixes that it has not reported as added.
-        if !self.fan_out.unindex_prefix(key.slot, key.scope, &key.prefix) {
-            return;
-        }
-        // An edit that has the prefix in both of its lists leaves the listing as it is.
-        if !self.fan_out[key.slot].has_listing(key.scope, &key.prefix) {
-            self.listing_waits.remove(&key);
-        }
-        self.edit_parameters.remove(&key);
-        self.change_interest(context, key, Change::Remove);
     }
 
     /// A neighbour's change enters the demand at once, and a client's waits for its expansion.

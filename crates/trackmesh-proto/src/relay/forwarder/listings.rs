@@ -83,14 +83,7 @@ impl Forwarder {
         if !self.inbound_state.new_claims.is_empty() {
             context.start_timer(Timer::NewClaims, NEW_CLAIMS_INTERVAL);
         }
-        self.retry_deferred_announcements(context);
-    }
-
-    fn retry_deferred_announcements(&mut self, context: &mut Context) {
-        let slots = self.fan_out.iter_slots().filter(|slot| self.fan_out[*slot].has_deferred_announcements());
-        for slot in Vec::from_iter(slots) {
-            self.fan_out[slot].retry_deferred_announcements(context, &self.inbound_state.store);
-        }
+        self.fan_out.retry_deferred_announcements(context, &self.inbound_state);
     }
 
     fn schedule_expansion(&self, context: &mut Context, timer: Timer, expansion: Expansion) {
@@ -143,7 +136,7 @@ impl Forwarder {
     /// Examines the listings within `prefix` that wait for `origin`.
     pub(super) fn release_listings(&mut self, context: &mut Context, scope: Scope, prefix: &Prefix) {
         if scope.iter_enclosing().any(|scope| self.inbound_state.new_claims.contains_scope(scope)) {
-            self.retry_deferred_announcements(context);
+            self.fan_out.retry_deferred_announcements(context, &self.inbound_state);
         }
         if scope.iter_enclosing().filter(|scope| self.listing_waits.release(*scope, prefix)).count() > 0 {
             self.examine_released_listings(context);

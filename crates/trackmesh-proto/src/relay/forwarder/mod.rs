@@ -27,6 +27,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+pub(super) use self::refusals::send_refusal;
 use super::client_demand::ClientDemand;
 use super::fan_out::FanOut;
 use super::inbound_state::InboundState;

@@ -33,7 +33,7 @@ impl Forwarder {
     }
 }
 
-pub(super) fn send_refusal(context: &mut Context, slot: Slot, scope: Scope, path: Path) {
+pub(in crate::relay) fn send_refusal(context: &mut Context, slot: Slot, scope: Scope, path: Path) {
     context.statistics.increment(Counter::RefusalsSent);
     context.try_send_message(slot, SessionMessage::Refuse { scope, path });
 }

@@ -18,7 +18,7 @@ use crate::requester::{ReceivedRecord, RequesterEvent};
 use crate::responder::{MissingRecords, NewRecords};
 use crate::slot::Slot;
 use crate::store::{Append, InboundChunk, TrackId};
-use crate::wire::{Pause, RecordKind, TrackMessage};
+use crate::wire::{Pause, RecordKind, Resume, TrackMessage};
 use crate::{Alias, CloseReason, OriginId, Path, Rate, Scope, Seq};
 
 impl Forwarder {
@@ -351,11 +351,15 @@ impl Forwarder {
         );
     }
 
-    /// Passes on the resume cursors that precede an edit of the neighbour in `slot`, for the tracks that only it
+    /// Passes on the resume cursors that precede a neighbour's edit, for the tracks that only it
     /// requests. The upstream would otherwise send each open group from its start (D4).
-    pub(super) fn forward_resume_cursors(&mut self, context: &mut Context, slot: Slot, scope: Scope) {
+    pub(super) fn forward_resume_cursors(
+        &mut self,
+        context: &mut Context,
+        scope: Scope,
+        cursors: Vec<Resume>,
+    ) {
         self.add_class(context, scope.get_class());
-        let cursors = self.fan_out[slot].take_new_resume_cursors();
         let Some(upstream) = self.inbound_state.upstreams.get_slot(scope) else { return };
         context.budget.spend(Work::Read, cursors.len());
         for cursor in cursors {
