@@ -112,17 +112,57 @@ With that, and with prefetching in the send queues, on `match-night --relays 401
 
 The prefetching had no gain by itself that we could tell from the noise.
 
-## What limits scaling
+With that design, each 64 KiB batch took 15 µs in `poll_output` and 50 µs to encrypt and write. The protocol thread still polled every socket, and ran
+transfers whenever the workers were behind: 20% of a hub's serial time, and 44% in the kernel on 250 contended hosts. It is last present in `2191c318`.
 
-On one core, each 64 KiB batch takes 15 µs in `poll_output` and 50 µs to encrypt and write, and each 68 KiB
-of input takes 150 µs in `handle_input`. So 27% of the work is serial, which allows 3.7 times on any number
-of cores. Returning references to cached segments from `poll_output` would move the copy to the workers.
-That is not built.
+## Workers that own sockets
 
-The hub above still falls behind with 2,000 viewers. Its protocol thread then spends 63% of its time on input
-and 35% on output. No line has more than 11%, which is the kernel clearing pages for the growing cache. Huge
-pages made no difference there (p99 1.9 s with and without, one run each).
+Each thread now has a *shard*: its own epoll, and the sockets, TLS state and unsent bytes of some sessions. The protocol thread's shard has all of them at light load,
+and none under heavy load. The first sharded design lost on its p99, so this one differs in four ways.
 
-The same serial part makes a hub depend on getting a whole core. With other jobs saturating the machine,
-a hub got 5 to 6 s of CPU where it needs 13, about the same with one thread as with many. It then fell
-seconds behind, and the replayer reported late markers, missing tails and expired groups.
+| Then | Now |
+|---|---|
+| A thread for every 16 sessions | No worker until the protocol thread is 60% busy, then one for each 0.6 cores of socket work. They are released 2 s after the load. |
+| Fixed shares | Every 25 ms the shards report their busy time, and up to 1,024 sessions move from the busiest to the least busy. Busy time includes waiting for a core, so a preempted worker sheds sessions. If no worker can be added, the protocol thread takes a share. |
+| Threads took turns on the state machine | They exchange batches of messages: `Write` and `Input` with their bytes, and a few commands. |
+| One queue order | Relay links and publishers, links with a backlog, replies to input and viewers with a backlog each have one turn in eight, besides their turn by arrival. |
+
+**Channels are short on purpose.** One holds 8 batches of 32 writes, or 4 batches of input. Any further backlog stays where it can be reordered, and where waiting makes it
+cheaper: output is built from state at the last moment, and input accumulates in the kernel into one read. A session has one batch in flight, or two on a fast link.
+
+**A wake-up is a system call only if the other thread sleeps,** and there is at most one for each batch. Nothing spins.
+
+**A move is three messages.** `Remove` goes to the old shard, `Removed` returns the socket behind all of its earlier events, and `Insert` goes to the new one. The session gets no command
+meanwhile, so no byte can overtake another, and no state is ever shared. A close uses the same path. A test moves every session of a random shard before each round.
+
+**Timers wait for input.** The old queue ran timers behind the readable sockets, so that a stalled process blamed no peer. The load report doubles as a barrier: a shard answers it
+after one turn of each socket that was readable, and timers run only within 100 ms of the last complete barrier.
+
+RESULTS
+
+### What went wrong
+
+- **Equal turns for shards.** With the protocol thread saturated, each shard got the same output, so all had the same load and the balancer saw nothing, although one had most of the sessions.
+  Black-screen p99 was 5 s in an overload in which the old design had 0.27 s. Every second turn now goes to the longest queue, which makes the imbalance visible as load.
+- **Two threads on one core.** On a host whose other cores ran builds at the lowest priority, a 2-core edge used exactly 1.0 cores: without an idle core, Linux runs a woken thread on its waker's.
+  The old workers spun, which hid that. A worker that finds itself on the protocol thread's core at a barrier now leaves it, by narrowing its affinity and restoring it. With 8,000 viewers,
+  in three alternating runs: 1.6, 1.8 and 1.6 cores with a delivery p99 of 400, 150 and 360 ms, against 1.2, 1.1 and 1.0 cores with 810, 540 and 1,000 ms.
+- **Opening a session took the protocol thread's lock.** Requests now wait in a queue, links first, and a round opens 16.
+
+## Next: workers that own responders
+
+Fan-out, joins and edits are still serial. The next step gives each worker the responders of its sessions, which read the shared logs ([shared-logs.md](shared-logs.md)), with the routes
+and demand behind a reader-writer lock. The driver is shaped for that:
+
+| Part | Change |
+|---|---|
+| `Socket`, the unit that moves | Add the session's `Session` and `Responder`. `Remove` takes its cursors out of the worker's reader index, and `Insert` adds them; a cursor has only a `seq`, so it catches up from the log. Removal then costs a step for each cursor, so bound a move by cursors, not by sessions. |
+| `Shard` | Gains the per-worker half of the engine: reader index, flush queue, liveness timers. `Scheduler::write_batch` and its `TurnQueue` move here unchanged, and call `Connection::write` directly. `Write`, `Written` and `SharedRuns` disappear. Its poll gets the timeout of its own timers. |
+| `Event::Input` | The worker decodes. It answers `EDIT`, `ACK`, `PING` and `FETCH` itself, and forwards the requester's messages, in order, as it forwards all bytes today. Demand changes are new events, summed for each batch. |
+| `Command` | Gains the core's few outputs for a session (routing, edits, `CLOSE`) as encoded bytes, and one `TracksChanged` for each input batch, whose payload is the changed track ids. That keeps one wake-up for each batch and worker. A worker that waits for its flush timer need not be woken unless a track has a join or a link waiting. |
+| The lock | A worker holds it shared around `poll_output` and an edit, never around a system call. The core asks for it with a 100 µs timeout, between rounds, and keeps ingesting if that fails. |
+| `Barrier` | Already orders the core's timers after every shard's input. `CONFIRM` and drains need the same, for output. Each worker's liveness timers need only its own queue. |
+| Shard 0 | Runs the same code without a channel, as now. The simulator can do the same with several shards, in an order drawn from its seed. |
+| `Balancer` | Unchanged, because it sees only busy time. Add the cursor count to `SessionCost`. Keep relay links with heavy input on one worker, or on shard 0, since their bytes cross to the core anyway. |
+
+On a dense edge this also removes the last serial cost of a small write, about 2 µs of `poll_output`. The write itself stays: see [flush-policy.md](flush-policy.md).

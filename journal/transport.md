@@ -11,8 +11,9 @@ Figures are from a 32-core EPYC VM that ran other jobs, unless marked quiet.
 
 ## System calls and buffers
 
-- A batch is one `writev` of all its TLS records. A read is one `read` of up to 68 KiB into the thread's
-  buffer, because rustls alone would read 4 KiB at a time. A short read is not followed by another.
+- A batch is one `write` of all its TLS records, and a read is one `read` into the thread's buffer. A short
+  read is not followed by another. [tls-records.md](tls-records.md) revisits aws-lc-rs, larger batches and
+  rustls's unbuffered API, which the table below rejects.
 - Output is built only when the socket has accepted the previous batch, and `TCP_NOTSENT_LOWAT` is
   16 KiB. A 64 KiB batch would still delay a marker by 0.5 s at 1 Mbit/s, so a batch that blocks for over
   20 ms quarters the next one, down to 4 KiB.
@@ -53,3 +54,4 @@ changes nothing afterwards. Older kernels also clamp the window at that point, w
 A plain cap on pending handshakes lets stalled connections lock clients out. Evicting the oldest would
 drop real clients when 2,000 reconnect at once. Instead, the handshake timeout falls from 5 s to 500 ms
 while the cap or the descriptor limit is reached, and new connections wait in the listen backlog.
+[reconnection-storms.md](reconnection-storms.md) narrows that rule.

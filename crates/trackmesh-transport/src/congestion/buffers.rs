@@ -134,3 +134,37 @@ fn read_setting(name: &str) -> Option<usize> {
     let text = std::fs::read_to_string(format!("/proc/sys/{}", name.replace('.', "/"))).ok()?;
     text.split_whitespace().last()?.parse().ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use socket2::{Domain, Type};
+
+    use super::*;
+
+    /// The sizes that a process may set depend on its capabilities and on the host's settings.
+    #[test]
+    fn buffer_grows_only_at_its_limit_and_never_shrinks() {
+        let long_path =
+            TcpInfo { min_rtt: 50 * MIN_RTT, max_receive_window_bytes: 1 << 30, ..TcpInfo::default() };
+        for buffer in [Buffer::Send, Buffer::Receive] {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            let Some(limit_bytes) = read_setting(buffer.get_autotuning_setting()) else { return };
+            let initial_bytes = buffer.get_size(&socket);
+            buffer.enlarge_if_full(&socket, long_path, limit_bytes);
+            assert_eq!(buffer.get_size(&socket), initial_bytes, "autotuning was turned off below its limit");
+
+            let is_allowed = buffer.try_enlarge(&socket, limit_bytes);
+            let buffer_bytes = buffer.get_size(&socket);
+            assert!(if is_allowed {
+                buffer_bytes > limit_bytes.min(MAX_BUFFER_BYTES - 1)
+            } else {
+                buffer_bytes == initial_bytes
+            });
+            buffer.enlarge_if_full(&socket, TcpInfo::default(), buffer_bytes);
+            buffer.enlarge_if_full(&socket, long_path, buffer_bytes / 4);
+            assert_eq!(buffer.get_size(&socket), buffer_bytes);
+            buffer.enlarge_if_full(&socket, long_path, buffer_bytes);
+            assert!(buffer.get_size(&socket) >= buffer_bytes);
+        }
+    }
+}

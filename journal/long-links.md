@@ -1,0 +1,48 @@
+# Long links, and links that a surge fills
+
+Both were measured with two relays in network namespaces, joined by a userspace delay line with a 1,500 B MTU and a 50 ms queue, on a busy
+32-core machine with Linux 7.3. Tracks are 5 Mbit/s with 250 KB keyframes. Each figure is one run.
+
+## Buffers
+
+A 250 ms link carried 85 Mbit/s with default kernel settings, at 10% CPU and with no log line. Autotuning stops at the last value of
+`net.ipv4.tcp_wmem`, 4 MiB, and a link carries at most one buffer in each round trip. `tcp_rmem` stops at 32 MiB on this kernel, and at 6 MiB
+on older ones.
+
+| Option | |
+|---|---|
+| Large `SO_SNDBUF` and `SO_RCVBUF` on every socket | It ends autotuning, so each of 15,000 viewers could fill a large receive buffer. Without a capability it is also capped by `wmem_max`, whose usual 208 KiB would *shrink* the buffer. |
+| Several connections for a link | The cut is a position in one stream. |
+| Only a `sysctl` file | Nobody installs it before they know the cause. |
+| **Enlarge on need, or else log** | Chosen, with the file. |
+
+A sender looks when its socket refuses bytes, with the `TCP_INFO` that the BBR supervisor reads anyway. A receiver measures its rate over 500 ms, from its
+first megabyte. If 40% of a buffer is in flight, and the buffer is at the autotuning limit, it is quadrupled, up to 128 MiB: by `SO_SNDBUFFORCE` or
+`SO_RCVBUFFORCE`, or else as far as `wmem_max` or `rmem_max` allow. Setting the receive buffer also freezes `TCP_WINDOW_CLAMP`, so that is raised too.
+`TCP_NOTSENT_LOWAT` still bounds the unsent bytes, so a large send buffer delays no marker.
+
+| 250 ms, default settings | Delivered | Delivery p99 | Log |
+|---|--:|--:|---|
+| `a244c1b` | 85 Mbit/s | 10 s | none |
+| With `CAP_NET_ADMIN` | **1,000 of 1,000 Mbit/s** | 140 ms | `tcp_rmem`, once, while the first backlog drained |
+| Without it, and `wmem_max` of 4 MiB | 160 of 400 Mbit/s | 10 s | `tcp_wmem` |
+
+Not solved: the window scale is fixed at the TCP handshake, from the larger of `tcp_rmem` and `rmem_max`. With 6 MiB it allows a window of 8 MiB, or
+270 Mbit/s at 250 ms, whatever the buffer. The relay logs the setting in that case too.
+
+## A surge to 91% of a link
+
+80 tracks join at once on a 1 Gbit/s, 40 ms link that carries 500 Mbit/s, with 64 MiB buffers. The joins bring about a second of their own traffic, and the
+link has 65 Mbit/s to spare, so draining takes at least 7 s.
+
+| | `a244c1b` | With 128 KiB batches and a 256 KiB unsent limit on fast links |
+|---|--:|--:|
+| The new tracks' delivery p99 is under 50 ms after | 30 s | 12 s |
+| Bytes retransmitted | 5.8% | 0.9% |
+| BBR's gain during the backlog | 2.89, its start-up phase | 1 to 1.25 within a second |
+
+We expected to change the supervisor, which restarts BBR every 5 s while a link has spare capacity. No change was needed. Our explanation, which we did
+not test by itself: BBR leaves start-up after three round trips without growth, and does not count a round trip in which the send queue ran empty. At 1 Gbit/s, 16 KiB
+last 130 µs, less than the relay needs to wake and write, so no round trip counted, and BBR kept overflowing the link's queue.
+
+Still open: a backlog that lasts until BBR's 10 s timer meets its 200 ms probe of the round trip. In one of two runs, that added about 4 s to the drain.
