@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
-use trackmesh_proto::{CloseCode, SessionOptions};
+use trackmesh_proto::{CloseCode, Credential, SessionOptions};
 use trackmesh_service::log_limited;
 use trackmesh_transport::create_socket;
 
@@ -86,7 +86,7 @@ async fn open_session(
     }));
     let transport = tokio::select! {
         biased;
-        result = accept_peer(relay.watch_config(), TcpStream::from_std(stream)?) => result?,
+        result = accept_peer(&relay, TcpStream::from_std(stream)?) => result?,
         _ = &mut deadline => return Err(io::ErrorKind::TimedOut.into()),
     };
     let Some((mut connection, identity)) = transport else { return Ok(None) };
@@ -100,7 +100,10 @@ async fn open_session(
         return Ok(None);
     }
     let (connection, options) = (connection.into_std()?, SessionOptions::default());
+    let is_client = !matches!(identity.credential, Credential::Relay(_));
+    let opening_permit = if is_client { Some(relay.handshake_pool.start_opening().await) } else { None };
     let mut session = Session::open(&relay, connection, input, identity, options, address.to_string()).await;
+    drop(opening_permit);
     let has_timed_out = has_timed_out
         || tokio::select! {
             biased;

@@ -34,10 +34,12 @@ impl PeerIdentity {
 /// Returns `None` if the peer has already given up, or closes the connection before its first byte, as a load
 /// balancer's health check does.
 pub(crate) async fn accept_peer(
-    configs: ConfigReceiver,
+    relay: &Relay,
     mut stream: TcpStream,
 ) -> io::Result<Option<(Connection<TcpStream>, PeerIdentity)>> {
     let Ok(1..) = stream.peek(&mut [0]).await else { return Ok(None) };
+    relay.handshake_pool.wait_for_turn().await;
+    let configs = relay.watch_config();
     let tls_config = configs.borrow().tls.as_ref().map(|tls| tls.server_config.clone());
     if tls_config.is_some() && stream.ready(Interest::READABLE).await?.is_read_closed() {
         return Ok(None);

@@ -21,6 +21,10 @@ use super::shard::Shard;
 const MAX_WORKERS: usize = 256;
 /// Bounds the share of a round that new sessions take from running ones.
 const OPENS_PER_ROUND: usize = 16;
+/// A viewer takes a silence of 750 ms for a failure. While output waits this long, clients' sessions open slowly, and
+/// that holds back the key exchanges too.
+const MAX_OUTPUT_DELAY: Duration = Duration::from_millis(400);
+const THROTTLED_OPEN_INTERVAL: Duration = Duration::from_millis(4);
 
 type OpenRequest = (Connection, Vec<u8>, SessionOptions, oneshot::Sender<OpenSession>);
 
@@ -82,27 +86,36 @@ impl IoDriver {
     }
 
     fn run(&self, mut thread: ProtocolThread) {
+        let mut last_opened_at = Timestamp::ZERO;
         loop {
-            let mut scheduler = self.scheduler.lock();
-            for (connection, input, options, sender) in
-                std::iter::from_fn(|| self.open_requests.iter().find_map(SegQueue::pop)).take(OPENS_PER_ROUND)
-            {
-                let session =
-                    scheduler.open_session(read_clock(), connection, options, thread.balancer.select_shard());
-                scheduler.handle_input(read_clock(), session.id, &input);
-                if let Err(session) = sender.send(session) {
-                    let reason =
-                        CloseReason::new(CloseCode::Shutdown, "the relay has abandoned the handshake");
-                    scheduler.core.close_session(read_clock(), session.id, reason);
+            let (mut scheduler, now) = (self.scheduler.lock(), read_clock());
+            let client_count = match scheduler.measure_output_delay(now) < MAX_OUTPUT_DELAY {
+                true => OPENS_PER_ROUND,
+                false => usize::from(now >= last_opened_at + THROTTLED_OPEN_INTERVAL),
+            };
+            for (requests, count) in self.open_requests.iter().zip([OPENS_PER_ROUND, client_count]) {
+                for request in std::iter::from_fn(|| requests.pop()).take(count) {
+                    open_session(&mut scheduler, request, thread.balancer.select_shard());
+                    last_opened_at = now;
                 }
             }
             let timeout = thread.run_round(&mut scheduler);
             drop(scheduler);
-            thread.poll_sockets(if self.open_requests.iter().all(SegQueue::is_empty) {
-                timeout
-            } else {
-                Duration::ZERO
+            thread.poll_sockets(match self.open_requests.iter().all(SegQueue::is_empty) {
+                true => timeout,
+                false if client_count == 0 => timeout.min(THROTTLED_OPEN_INTERVAL),
+                false => Duration::ZERO,
             });
         }
+    }
+}
+
+fn open_session(scheduler: &mut Scheduler, (connection, input, options, sender): OpenRequest, shard: usize) {
+    let now = read_clock();
+    let session = scheduler.open_session(now, connection, options, shard);
+    scheduler.handle_input(now, session.id, &input);
+    if let Err(session) = sender.send(session) {
+        let reason = CloseReason::new(CloseCode::Shutdown, "the relay has abandoned the handshake");
+        scheduler.core.close_session(now, session.id, reason);
     }
 }
