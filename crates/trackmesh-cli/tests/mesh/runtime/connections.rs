@@ -156,6 +156,36 @@ fn client_is_admitted_among_stalled_and_aborted_handshakes() {
     clients.assert_lossless_delivery();
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn client_that_has_given_up_gets_no_key_exchange() {
+    let issuer = Issuer::generate();
+    let directory = ConfigDirectory::create_with_tls("r0", &issuer, "");
+    let relay = directory.start_relay("r0");
+    let roots = parse_ca_roots(issuer.authority.pem.certificate.as_str().as_bytes()).unwrap();
+    let client_config = Arc::new(build_client_config(roots));
+
+    relay.process.send_signal(nix::sys::signal::Signal::SIGSTOP);
+    let streams = Vec::from_iter([false, true].repeat(40).into_iter().map(|has_given_up| {
+        let mut stream = connect_and_write(&relay, &[]);
+        // The `ClientHello` then arrives in one segment with the end of the stream.
+        SockRef::from(&stream).set_tcp_cork(has_given_up).unwrap();
+        ClientConnection::new(client_config.clone(), get_server_name())
+            .unwrap()
+            .write_tls(&mut stream)
+            .unwrap();
+        if has_given_up {
+            stream.shutdown(std::net::Shutdown::Write).unwrap();
+        }
+        (stream, has_given_up)
+    }));
+    relay.process.send_signal(nix::sys::signal::Signal::SIGCONT);
+
+    for (mut stream, has_given_up) in streams {
+        assert_eq!(stream.read(&mut [0]).unwrap_or(0), usize::from(!has_given_up));
+    }
+}
+
 #[test]
 fn peer_text_cannot_forge_a_log_line() {
     let relay = Relay::start_with_flags("r0", &[], &["--log-level", "debug"]);
