@@ -30,7 +30,3 @@ The cryptography is 3 core-seconds in all. The rest was repeated work:
 A resumed TLS 1.3 handshake with forward secrecy still runs X25519, so the relay would save only its signature: 27 µs of about 250, less the sealing and opening of a ticket. Surviving a restart needs a ticket key
 on disk or derived from the private key, and the relay writes no file. A resumed client would also skip the certificate of a relay that has since been revoked. The gain is on the client, 108 µs, which matters
 only where thousands share a process.
-
-## Results
-
-RESULTS

@@ -138,7 +138,21 @@ meanwhile, so no byte can overtake another, and no state is ever shared. A close
 **Timers wait for input.** The old queue ran timers behind the readable sockets, so that a stalled process blamed no peer. The load report doubles as a barrier: a shard answers it
 after one turn of each socket that was readable, and timers run only within 100 ms of the last complete barrier.
 
-RESULTS
+`trackmesh-hub-bench` with small frames on a quiet 32-core EPYC machine, three alternating runs, before the pull of live records:
+
+| | One queue, `2191c318` | Shards |
+|---|--:|--:|
+| 1,500 viewers on 4 cores: the protocol thread, cores | 0.91, 0.88, 0.91 | 0.76, 0.81, 0.91 |
+| All threads, ns per frame | 1,274, 1,222, 1,283 | 1,400, 1,554, 1,599 |
+| Black screen p99, ms | 38, 10, 28 | 9, 12, 69 |
+| 400 viewers on 1 core, ns per frame | 2,966, 3,007, 3,263 | 2,845, 3,157, 3,145 |
+| 1,200 video viewers on 1 core: black screen p99, ms | 39, 181, 48 | 6, 10, 8 |
+
+A saturated protocol thread now spends 2% of its time in the kernel. The price is a fifth more CPU in all near capacity: a worker wakes for each small input and batch, and a thread with time to spare
+flushes more often.
+
+**Video was bound by the copy.** The protocol thread copied every cached byte into a batch, which limited a hub to about 3 GB/s. A run of 2 KiB or more now goes to the worker as a reference to its
+segment (`SharedRuns`), and the worker assembles the batch.
 
 ### What went wrong
 

@@ -58,4 +58,14 @@ writes smaller and dearer. It now ends when epoll reports room.
 
 ## Results
 
-RESULTS
+`trackmesh-hub-bench` on a quiet 32-core EPYC machine, the commit before `2191c318` against it, three alternating runs. CPU per delivered frame, median and range:
+
+| | Buffered rustls | This record layer | |
+|---|--:|--:|--:|
+| Small frames, 1,500 viewers, 4 cores, ns | 1,362 (1,303–1,400) | 1,274 (1,222–1,283) | −6% |
+| Small frames, 400 viewers, 1 core, ns | 3,307 (3,245–3,431) | 3,007 (2,966–3,263) | −9% |
+| Video, 1,200 viewers, 1 core, µs | 22.6 (20.8–23.4) | 23.0 (22.8–24.4) | none |
+| Video, 8,000 viewers, 8 cores, overloaded, µs | 18.2 (17.4–18.7) | 18.3 (17.6–18.5) | none |
+
+We expected 12%, and 36% for video. The video gain did not appear. At these loads a write holds one or two frames, so no link becomes fast, and AES is only 15% of the profile, beside 13% for copying
+from the cache and 11% for the kernel's clearing of socket pages. A core that is 90% busy also turns saved time into smaller batches. We have not separated those causes.
