@@ -1,7 +1,8 @@
 //! Delays the advertisements that mostly explore paths to a failed origin (R4).
 //!
 //! When a region fails, its retractions reach a core over hundreds of milliseconds. The core selects each remaining
-//! path in turn, and would tell each to all its neighbours. Retractions are never delayed.
+//! path in turn, and would tell each to all its neighbours. Retractions are never delayed, and neither is the first
+//! higher cost: a neighbour may have an equal path that has not failed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,7 +45,10 @@ pub struct HoldDowns([VecDeque<(Timestamp, OriginIndex)>; 2]);
 #[derive(Default)]
 pub struct HoldDownState {
     is_delayed: [bool; 2],
+    has_new_hops: bool,
     has_new_cost: bool,
+    /// Whether a higher cost has been sent within the hold-down of its replacement.
+    has_sent_cost: bool,
 }
 
 impl HoldDownState {
@@ -71,8 +75,16 @@ impl Router {
     /// Advertises a selected path that replaces a failed one.
     pub(super) fn delay_advertisement(&mut self, now: Timestamp, origin: OriginIndex, has_new_cost: bool) {
         let state = &mut self.origins[origin];
-        state.hold_down.has_new_cost |= has_new_cost;
-        if let Some(next_hop) = state.next_hop {
+        if has_new_cost && !std::mem::replace(&mut state.hold_down.has_sent_cost, true) {
+            state.hold_down.has_new_hops = false;
+            self.neighbours.broadcast_output(origin, Flag::PathDue, Urgency::Immediate, |_, neighbour| {
+                neighbour.has_flag(origin, Flag::Advertised)
+            });
+        } else {
+            state.hold_down.has_new_hops = true;
+            state.hold_down.has_new_cost |= has_new_cost;
+        }
+        if let Some(next_hop) = self.origins[origin].next_hop {
             self.reconcile_advertisement(now, origin, next_hop);
         }
         Delayed::ALL.into_iter().for_each(|kind| self.start_hold_down(now, origin, kind));
@@ -106,8 +118,13 @@ impl Router {
         match kind {
             Delayed::Offer => self.reconcile_advertisements(origin, Urgency::Immediate),
             Delayed::Replacement => {
-                let has_new_cost = std::mem::take(&mut state.has_new_cost);
-                self.advertise_path(origin, Urgency::Immediate, has_new_cost);
+                let expired = std::mem::replace(
+                    state,
+                    HoldDownState { is_delayed: state.is_delayed, ..Default::default() },
+                );
+                if expired.has_new_hops {
+                    self.advertise_path(origin, Urgency::Immediate, expired.has_new_cost);
+                }
             }
         }
         true

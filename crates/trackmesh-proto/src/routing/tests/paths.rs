@@ -203,3 +203,16 @@ fn relay_with_many_neighbours_keeps_an_origin_that_only_one_of_them_still_reache
     network.assert_converged();
     assert_eq!(network.sum_metric("origins_lost"), 0);
 }
+
+#[test]
+fn first_higher_cost_is_not_held_down() {
+    // Node 1 has nine neighbours, and a costlier path through node 2. Node 4 has a path through node 3 in between.
+    let links = [(1, 0, 10), (2, 0, 5), (1, 2, 50), (3, 0, 11), (4, 1, 10), (4, 3, 10)];
+    let mut network =
+        Network::with_links(&Vec::from_iter(links.into_iter().chain((5..11).map(|leaf| (leaf, 1, 10)))));
+    network.add_track(0, "/track");
+    network.run_for(from_millis(5_000));
+    network.close_link(SessionId(0));
+    network.run_for(from_millis(5));
+    assert_eq!(network.nodes[4].router.get_origin_status(network.nodes[0].origin).unwrap().cost, Some(21));
+}
