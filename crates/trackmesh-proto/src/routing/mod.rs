@@ -322,8 +322,13 @@ impl Router {
 
     /// Returns whether the remote `origin` has no next hop, and is not yet unreachable (R7).
     pub fn is_in_grace_period(&self, origin: OriginId) -> bool {
-        matches!(self.get_upstream(origin), Upstream::Session(_) | Upstream::Pending)
-            && !self.reachable_origins.contains(&origin)
+        self.origins.find(origin).is_some_and(|index| self.origins[index].is_in_grace_period())
+    }
+
+    /// Lists the origins for which [`Self::is_in_grace_period`] holds.
+    pub fn list_origins_in_grace_period(&self) -> BTreeSet<OriginId> {
+        let origins = self.origins.list_indexes().into_iter().map(|index| &self.origins[index]);
+        origins.filter(|state| state.is_in_grace_period()).map(|state| state.id).collect()
     }
 
     /// Returns 0 for an unknown origin.

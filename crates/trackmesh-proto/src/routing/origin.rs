@@ -88,6 +88,11 @@ impl Origin {
         }
     }
 
+    pub fn is_in_grace_period(&self) -> bool {
+        self.next_hop.is_none()
+            && matches!(self.upstream, UpstreamState::Neighbour(_) | UpstreamState::Pending)
+    }
+
     pub fn get_timer(&self) -> Option<OriginTimer> {
         self.timer
     }

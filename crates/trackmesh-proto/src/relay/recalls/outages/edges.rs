@@ -134,8 +134,12 @@ impl Recalls {
         joins_partition: bool,
     ) {
         if router.is_edge() || !router.is_edge_session(session) {
-            for origin in self.outages.histories.keys() {
-                self.send_history(context, router, session, *origin, joins_partition);
+            let failing_origins = router.list_origins_in_grace_period();
+            context.budget.spend(Work::Read, self.outages.histories.len());
+            for (origin, history) in &self.outages.histories {
+                if history.may_have_messages(context, joins_partition) || failing_origins.contains(origin) {
+                    self.send_history(context, router, session, *origin, joins_partition);
+                }
             }
         }
     }

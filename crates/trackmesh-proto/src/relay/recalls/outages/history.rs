@@ -177,6 +177,14 @@ impl OriginHistory {
             && started_at < self.lifetime.end + FORGET_DELAY.max(context.timers.retention)
     }
 
+    /// Returns false if [`Self::iter_messages`] is empty outside the origin's grace period, as it is for most origins.
+    pub fn may_have_messages(&self, context: &Context, joins_partition: bool) -> bool {
+        !self.is_reachable()
+            || self.is_drained
+            || self.has_stopped(context)
+            || joins_partition && self.find_expiry_time(context).is_some()
+    }
+
     /// Iterates over the messages for a new neighbour. It needs `EXPIRY` only if it `joins_partition`.
     pub fn iter_messages(
         &self,
