@@ -17,6 +17,7 @@ pub const TABLE_HEADER: &str = "\
 
 /// Includes a redial, and the return of interest to a restarted relay (R7).
 const PHASE_DURATION: Duration = seconds(6);
+const AGREEMENT_TIMEOUT: Duration = seconds(1);
 const SAMPLE_INTERVAL: Duration = millis(50);
 const COUNTERS: [&str; 7] = [
     "routing_messages_sent",
@@ -106,6 +107,11 @@ impl Phase {
             .into());
         }
         if !mesh.has_cut_links {
+            // Interest may still be returning to a cheaper path, so an edit can be in flight at any one instant (R7).
+            let deadline = world.now() + AGREEMENT_TIMEOUT;
+            while world.now() < deadline && check_agreement(world).is_err() {
+                world.run_for(SAMPLE_INTERVAL);
+            }
             check_agreement(world)?;
         }
         Ok(())
