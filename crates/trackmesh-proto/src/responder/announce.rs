@@ -377,9 +377,10 @@ impl Responder {
             let is_copy = self.policy.names_origins
                 && !track.is_ended
                 && provider.get_availability(cursor.track, scope) == Availability::Detached;
+            let is_required = !is_copy && context.now < required_until;
             let start_seq = old_seq.max(first_allowed.seq).max(if is_copy {
                 track.known_end
-            } else if context.now < required_until {
+            } else if is_required {
                 resume_seq
             } else if matches!(cursor.routes.get(scope), None | Some(RouteState::Held)) {
                 // The peer of a held route may be fetching the open group, or have fetched it.
@@ -390,7 +391,8 @@ impl Responder {
             } else {
                 join.seq
             });
-            context.statistics.add(Counter::ResumeCursorsUsed, (resume_seq > start_seq).into());
+            let is_used = resume_seq > start_seq || is_required && resume_seq != join.seq;
+            context.statistics.add(Counter::ResumeCursorsUsed, is_used.into());
             cursor.next_seq = start_seq.max(resume_seq);
             // A new session may not last for another round trip, so the peer's fetch is anticipated.
             if (Seq(1)..start_seq).contains(&resume_seq)
