@@ -16,7 +16,7 @@ const REFILL_PERIOD: Duration = Duration::from_secs(16);
 /// A relay with fewer inbound routes has the budget of one with this many.
 const MIN_ROUTE_COUNT: usize = 256;
 /// A relay counts as behind for this long after the last evidence. A saturated thread has single samples below the limit.
-const SHORTAGE_MEMORY: Duration = Duration::from_millis(2500);
+pub(crate) const SHORTAGE_MEMORY: Duration = Duration::from_millis(2500);
 
 /// A token bucket that holds two tokens for each inbound route. Only moves may take the second.
 #[derive(Debug, Default)]

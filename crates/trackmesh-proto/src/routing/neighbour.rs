@@ -67,6 +67,8 @@ pub struct Neighbour {
     pub usable_since: Timestamp,
     /// Whether the same process has been unusable before.
     pub has_stalled: bool,
+    /// Until when it takes no interest from a working upstream, because it is short of CPU (R12).
+    pub saturated_until: Timestamp,
     pub has_received_table: bool,
     pub push_allowance: PushAllowance,
     /// The nonces of the `PING` and `PONG` to send, and of the last `PONG` received.
@@ -105,6 +107,7 @@ impl Neighbour {
             is_closed: false,
             usable_since: now,
             has_stalled: false,
+            saturated_until: Timestamp::ZERO,
             has_received_table: false,
             push_allowance: PushAllowance::default(),
             due_ping: None,

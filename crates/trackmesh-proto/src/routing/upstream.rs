@@ -7,7 +7,7 @@ use super::neighbour::Flag;
 use super::neighbour_table::NeighbourIndex;
 use super::origin::OriginIndex;
 use super::{Router, RoutingEvent};
-use crate::{OriginId, Timestamp};
+use crate::{OriginId, SessionId, Timestamp};
 
 /// Lets a neighbour that lost its path find another before interest leaves it.
 pub const SETTLE_DELAY: Duration = Duration::from_millis(40);
@@ -56,6 +56,13 @@ impl Router {
         let changed_at =
             self.origins.find(origin).and_then(|index| self.origins[index].feasibility_changed_at);
         changed_at.is_none_or(|time| now >= time + self.timers.retention)
+    }
+
+    /// Keeps interest on working upstreams until `deadline`, where the neighbour of `session` is the next hop.
+    pub fn defer_rebalance(&mut self, session: SessionId, deadline: Timestamp) {
+        if let Some(neighbour) = self.neighbours.find(session) {
+            self.neighbours[neighbour].saturated_until = deadline;
+        }
     }
 
     /// Moves the upstream of a remote origin to its next hop, or starts the timer that applies.
@@ -151,7 +158,8 @@ impl Router {
     /// Returns the time from which `next_hop` may take interest in `origin` from a working upstream.
     fn compute_stable_time(&self, origin: OriginIndex, next_hop: NeighbourIndex) -> Timestamp {
         let state = &self.origins[origin];
-        let stable_time = self.compute_return_time(origin, next_hop);
+        let stable_time =
+            self.compute_return_time(origin, next_hop).max(self.neighbours[next_hop].saturated_until);
         // After a restart or a publisher's failover, the backlog of one origin arrives from another.
         let may_have_backlog =
             self.last_outage_at.is_some_and(|time| state.reachable_since < time + self.timers.retention);

@@ -67,3 +67,30 @@ fn relays_leave_a_throttled_hub_with_one_move_for_each_origin() {
     });
     print_maximum("recovery time", results);
 }
+
+/// The hub that has restarted is the cheaper one. It also supplies edges that have no other.
+#[test]
+fn interest_returns_to_a_restarted_hub_only_once_that_is_not_saturated() {
+    run_cases([false, true], |simulation, &is_saturated| {
+        let mesh = ParallelPaths::start(simulation, &[10, 12], build_link(1, BUFFER_SIZES[0]), "/league")?;
+        for index in 1..=4 {
+            let edge = add_edge(&mut simulation.world, index, 1_000);
+            simulation.world.add_link(edge, mesh.hubs[0], LinkConfig::default());
+            crate::fixtures::add_viewer(simulation, edge, "/league");
+        }
+        simulation.publish_track(mesh.publisher, "/league/camera", Encoding::Constant.build_pattern(200));
+        simulation.run_for(seconds(5))?;
+        simulation.begin_faults();
+        simulation.world.restart_node(mesh.hubs[0]);
+        let mut has_returned = |is_short_of_cpu| -> Result<bool> {
+            set_cpu_shortage(&mut simulation.world, mesh.hubs[0], is_short_of_cpu);
+            simulation.run_for(seconds(7))?;
+            let old_count = mesh.list_path_bytes(&simulation.world)[0];
+            simulation.run_for(seconds(1))?;
+            Ok(mesh.list_path_bytes(&simulation.world)[0] - old_count > 20_000)
+        };
+        ensure!(has_returned(is_saturated)? != is_saturated, "the interest is on the wrong hub");
+        ensure!(has_returned(false)?, "the interest has not returned");
+        Ok(())
+    });
+}

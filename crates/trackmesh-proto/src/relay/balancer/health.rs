@@ -6,6 +6,7 @@ use super::sample::{MIN_SAMPLED_LAG, SAMPLE_DURATION};
 use crate::SessionId;
 use crate::context::Context;
 use crate::node::Node;
+use crate::reaction_budget::SHORTAGE_MEMORY;
 use crate::relay::role::Relay;
 use crate::session::SessionTable;
 use crate::slot::Slot;
@@ -103,6 +104,9 @@ impl Relay {
             let (slot, peer_health) = (Slot::from(session), sessions[Slot::from(session)].peer_health);
             self.balancer.histories.entry(session).or_default().record_peer_health(peer_health);
             context.reactions.record_shortage(now, slot, peer_health.find_shortage());
+            if peer_health.is_short_of_cpu && peer_health.full_uplink_rank.is_some() {
+                self.router.defer_rebalance(session, now + SHORTAGE_MEMORY);
+            }
             let inbound_count = fan_in[slot].get_state().count_active_routes();
             let rate = if inbound_count > 0 { fan_in[slot].estimate_total_rate() } else { 0 };
             (route_count, total_rate) = (route_count + inbound_count, total_rate + rate);
