@@ -3,15 +3,18 @@
 //! `cargo bench -p trackmesh-proto --bench hub -- viewers=10000 sessions=400 edits=1 fps=30 flush_ms=16 relays=0`
 //!
 //! The cost of a join is the difference from a run with `edits=0`, divided by the joins.
+//! `relays=1 failover=1` then adds as many neighbours again, which resume their tracks as after another hub's crash.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
-use trackmesh_proto::wire::{Announce, Chunk, Edit, Hello, Record, RecordKind, SessionMessage, TrackMessage};
+use trackmesh_proto::wire::{
+    Announce, Chunk, Edit, Hello, Record, RecordKind, Resume, SessionMessage, TrackMessage,
+};
 use trackmesh_proto::{
     Alias, Credential, EditId, Endpoint, Epoch, OriginId, OutputStatus, PeerKind, Prefix, RelayConfig,
-    RelayCore, Scope, SessionEvent, SessionId, SessionOptions, Timestamp,
+    RelayCore, Scope, Seq, SessionEvent, SessionId, SessionOptions, Timestamp,
 };
 
 const MATCH_COUNT: usize = 200;
@@ -31,6 +34,10 @@ fn get_option(name: &str, default: usize) -> usize {
 
 fn format_prefix(camera: usize) -> Prefix {
     format!("/league/match-{}/cam-{}", camera / CAMERA_COUNT, camera % CAMERA_COUNT).parse().unwrap()
+}
+
+fn format_path(track: usize) -> Prefix {
+    format!("{}/r{}", format_prefix(track / RENDITION_COUNT), track % RENDITION_COUNT).parse().unwrap()
 }
 
 fn draw_zipf(rng: &mut fastrand::Rng, count: usize) -> usize {
@@ -98,9 +105,10 @@ impl Hub {
     fn run_timers(&mut self) {
         let start = Instant::now();
         for _ in 0..1_000 {
-            if self.relay.poll_timeout() <= self.now {
-                self.relay.handle_timeout(self.now);
+            if self.relay.poll_timeout() > self.now {
+                break;
             }
+            self.relay.handle_timeout(self.now);
         }
         *self.durations.entry("timers").or_default() += start.elapsed();
     }
@@ -128,9 +136,8 @@ fn encode_announcements() -> Vec<u8> {
     let mut input = Vec::new();
     TrackMessage::Marker { edit_id: EditId(1) }.encode(&mut input);
     for track in 0..TRACK_COUNT {
-        let path = format!("{}/r{}", format_prefix(track / RENDITION_COUNT), track % RENDITION_COUNT);
         let (alias, epoch) = (Alias(track as u64), Epoch(track as u64));
-        TrackMessage::Announce(Announce::new(Scope::ANY, alias, path.parse().unwrap(), epoch))
+        TrackMessage::Announce(Announce::new(Scope::ANY, alias, format_path(track), epoch))
             .encode(&mut input);
     }
     input
@@ -144,6 +151,44 @@ fn encode_frame(track: usize, index: usize, input: &mut Vec<u8>) {
     };
     Chunk::new(Alias(track as u64), 1, &[]).encode(input);
     Record { kind, has_more_fragments: false, payload: &[0; 200] }.encode(input);
+}
+
+/// Gives each neighbour a twin that requests its cameras, with one edit for each match. Prints the time for each route.
+#[inline(never)]
+fn measure_failover(hub: &mut Hub, scope: Scope, seq: Seq) {
+    let (peer_count, mut inputs) = (hub.peers.len(), Vec::new());
+    for index in 1..peer_count {
+        let (cameras, mut input) = (Vec::from_iter(hub.peers[index].tile_counts.keys().copied()), Vec::new());
+        for (cameras, edit_id) in
+            cameras.chunk_by(|left, right| left / CAMERA_COUNT == right / CAMERA_COUNT).zip(1..)
+        {
+            for track in
+                cameras.iter().flat_map(|camera| camera * RENDITION_COUNT..(camera + 1) * RENDITION_COUNT)
+            {
+                let (path, epoch) = (format_path(track), Epoch(track as u64));
+                TrackMessage::Resume(Resume { path, epoch, seq, is_required: true }).encode(&mut input);
+            }
+            let edit = Edit { add: cameras.iter().copied().map(format_prefix).collect(), ..Edit::new(scope) };
+            TrackMessage::Edit { edit_id: EditId(edit_id), is_last: true, edit }.encode(&mut input);
+        }
+        inputs.push(input);
+        let origin = Some(OriginId(1_000_000 + index as u64));
+        hub.add_peer(Hello { origin, ..Hello::new(PeerKind::Relay, &format!("twin-{index}")) });
+    }
+    hub.write_output();
+    hub.durations.clear();
+    let old_count = hub.relay.get_metrics().counters["routes_announced"];
+    for (input, index) in inputs.iter().zip(peer_count..) {
+        hub.handle_input("edits", index, input);
+        hub.run_timers();
+        hub.write_output();
+    }
+    let route_count = hub.relay.get_metrics().counters["routes_announced"] - old_count;
+    hub.durations.insert("total", hub.durations.values().sum());
+    for (phase, duration) in &hub.durations {
+        print!("{phase} {:.2}, ", duration.as_secs_f64() * 1e6 / route_count as f64);
+    }
+    println!("in µs for each of {route_count} moved routes");
 }
 
 fn main() {
@@ -214,4 +259,7 @@ fn main() {
         get_rate("routes_announced") + get_rate("routes_unparked"),
         hub.write_count as f64 / seconds
     );
+    if get_option("failover", 0) > 0 {
+        measure_failover(&mut hub, scope, Seq((frame_count / TRACK_COUNT) as u64));
+    }
 }
