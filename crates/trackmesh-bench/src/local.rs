@@ -79,10 +79,9 @@ pub fn serve_local_shard() -> Result<()> {
     let trace = Trace::read(BufReader::new(File::open(directory.join(TRACE_FILE_NAME))?))?;
     let mut shard =
         Shard::new(index, trace.into(), locations, Credentials::read_directory(&directory)?, options);
-    let subscribers = &shard.trace.subscribers;
-    let local_count = subscribers.iter().filter(|client| shard.has_relay(client.relays[0])).count();
+    let weighted_thread_count = shard.subscriber_thread_count * shard.count_subscribers();
     shard.subscriber_thread_count =
-        (shard.thread_count * local_count).div_ceil(subscribers.len().max(1)).max(1);
+        weighted_thread_count.div_ceil(shard.trace.subscribers.len().max(1)).max(1);
     shard.thread_count = shard.thread_count.div_ceil(shard_count);
     let start_time = async {
         write_message(std::io::stdout(), &())?;

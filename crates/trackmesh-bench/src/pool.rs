@@ -4,8 +4,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A busy thread looks for input this often, as a network card coalesces its interrupts. On loopback, waking it for
 /// each write would cost the writer more than the write. The wait counts in every measured time.
@@ -17,8 +16,7 @@ const MAX_WAKE_BURST: u32 = 40;
 pub(crate) struct RuntimePool {
     thread_name: String,
     max_thread_count: usize,
-    /// Dropping a sender ends its thread.
-    runtimes: Vec<(Handle, oneshot::Sender<()>)>,
+    runtimes: Vec<Runtime>,
     selection_count: usize,
 }
 
@@ -31,16 +29,23 @@ impl RuntimePool {
     pub fn select_runtime(&mut self) -> Result<Handle> {
         let index = self.selection_count % self.max_thread_count;
         if index == self.runtimes.len() {
-            let runtime = Builder::new_current_thread().on_thread_park(limit_wake_rate).enable_all().build();
-            let (runtime, (guard, stop_signal)) =
-                (runtime.context("cannot start a runtime")?, oneshot::channel());
-            self.runtimes.push((runtime.handle().clone(), guard));
-            std::thread::Builder::new()
-                .name(self.thread_name.clone())
-                .spawn(move || runtime.block_on(stop_signal))?;
+            // Only this scheduler runs a woken task next, so that a client's events are checked while they are cached.
+            let mut builder = Builder::new_multi_thread();
+            builder
+                .worker_threads(1)
+                .thread_name(&self.thread_name)
+                .on_thread_park(limit_wake_rate)
+                .enable_all();
+            self.runtimes.push(builder.build().context("cannot start a runtime")?);
         }
         self.selection_count += 1;
-        Ok(self.runtimes[index].0.clone())
+        Ok(self.runtimes[index].handle().clone())
+    }
+}
+
+impl Drop for RuntimePool {
+    fn drop(&mut self) {
+        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
     }
 }
 

@@ -29,6 +29,8 @@ use crate::progress::Progress;
 use crate::usage::UsageSampler;
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// A larger audience gets more threads than half of the cores.
+const SUBSCRIBERS_PER_THREAD: usize = 1_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Micros = 2 * SECOND;
 const AGREEMENT_INTERVAL: Micros = 300 * MILLISECOND;
@@ -95,6 +97,7 @@ impl Shard {
         options: ReplayOptions,
     ) -> Self {
         let (checker, thread_count) = (Checker::new(trace.clone()), count_cores().div_ceil(2));
+        let subscriber_thread_count = count_subscriber_threads(trace.subscribers.len());
         let (progress, readiness_deadline) = Default::default();
         Self {
             index,
@@ -106,7 +109,7 @@ impl Shard {
             credentials,
             options,
             thread_count,
-            subscriber_thread_count: thread_count,
+            subscriber_thread_count,
             progress,
             readiness_deadline,
         }
@@ -114,6 +117,10 @@ impl Shard {
 
     pub fn has_relay(&self, relay: usize) -> bool {
         self.locations[relay].shard == self.index
+    }
+
+    pub fn count_subscribers(&self) -> usize {
+        self.trace.subscribers.iter().filter(|client| self.has_relay(client.relays[0])).count()
     }
 
     /// Runs the shard. It awaits `start_time` once its clients are connected, and applies
@@ -301,6 +308,11 @@ impl Playback<'_> {
             }
         }
     }
+}
+
+/// Returns the threads for all `subscriber_count` subscribers of one machine.
+pub(crate) fn count_subscriber_threads(subscriber_count: usize) -> usize {
+    (subscriber_count / SUBSCRIBERS_PER_THREAD).clamp(count_cores().div_ceil(2), count_cores())
 }
 
 pub(crate) fn count_cores() -> usize {

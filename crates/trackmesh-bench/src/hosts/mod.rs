@@ -19,7 +19,7 @@ use trackmesh_trace::{Fault, Trace};
 pub use crate::credentials::Credentials;
 use crate::network::to_listen_address;
 use crate::process::run_until_signal;
-use crate::shard::{ReplayOptions, Shard};
+use crate::shard::{ReplayOptions, Shard, count_subscriber_threads};
 
 /// This long before the start, a host stops waiting for the others and connects its clients.
 const CONNECT_ALLOWANCE: Duration = Duration::from_secs(3);
@@ -90,6 +90,7 @@ impl Deployment {
         let deadline = start_time - CONNECT_ALLOWANCE;
         let mut shard = Shard::new(index, self.trace.clone(), locations, credentials, options);
         (shard.host, shard.readiness_deadline, shard.outlives_crashes) = (index, Some(deadline), true);
+        shard.subscriber_thread_count = count_subscriber_threads(shard.count_subscribers());
         self.declare_outages(&shard.checker);
         let mut clock_offset_micros = None;
         let observations = run_until_signal(async {
