@@ -14,7 +14,7 @@ application that stops polling must not lose its session.
   payload is copied twice, and `create_track` has to wait for a reply. Not built.
 - Chosen: a task and the application share the state machine behind one mutex, with no I/O under it.
   Calls are synchronous. Events cross in batches of 32 KiB, and a write wakes the task only if it makes
-  output due or moves the deadline. Sessions on a thread share one read buffer.
+  output due or moves the deadline. Sessions on a thread share their buffers.
 
 A batch is small because the relay closes a session whose read count stops. Handing over the whole
 1 MiB queue would pause a slow reader's socket for many seconds at a time.
@@ -23,6 +23,8 @@ A write error does not close the session. A relay that refuses a client closes t
 reason is still in the receive buffer; without it the client would reconnect and be refused forever.
 
 ## Measurements
+
+[The cost of a viewer](client-cost.md) has later figures.
 
 All are from a shared machine with about twice as many runnable threads as cores.
 
