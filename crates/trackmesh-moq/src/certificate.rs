@@ -12,6 +12,8 @@ use trackmesh_auth::{
     AuthError, Pem, find_chain_expiry, parse_certified_key, parse_relay_id, parse_validity_start,
 };
 
+use crate::key_exchange::{create_crypto_provider, record_preference};
+
 /// A browser pins only a certificate that is valid for at most 14 days.
 const GENERATED_LIFETIME: Duration = Duration::from_hours(12 * 24);
 /// A generated certificate is valid from this long ago, and is replaced this long before it expires.
@@ -82,10 +84,9 @@ impl Certificate {
         self: &Arc<Self>,
         protocols: impl IntoIterator<Item = &'a str>,
     ) -> Arc<ServerConfig> {
-        // The mesh's own provider lacks P-384, and a QUIC client that offers it first fails to connect.
-        let mut config = ServerConfig::builder_with_provider(moq_tokio::crypto::provider())
+        let mut config = ServerConfig::builder_with_provider(create_crypto_provider())
             .with_safe_default_protocol_versions()
-            .expect("ring supports the default TLS versions")
+            .expect("the provider supports the default TLS versions")
             .with_no_client_auth()
             .with_cert_resolver(self.clone());
         config.alpn_protocols = protocols.into_iter().map(Vec::from).collect();
@@ -97,7 +98,8 @@ impl Certificate {
 }
 
 impl ResolvesServerCert for Certificate {
-    fn resolve(&self, _hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        record_preference(&hello);
         Some(self.key.lock().clone())
     }
 }
@@ -121,10 +123,48 @@ fn load_key(files: Option<&CertificateFiles>) -> Result<CertifiedKey, AuthError>
 }
 
 fn generate_certificate() -> Result<[Pem; 2], rcgen::Error> {
-    let (key, now) = (rcgen::KeyPair::generate()?, SystemTime::now());
+    let (key, now) = (rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?, SystemTime::now());
     let mut parameters = rcgen::CertificateParams::new(["localhost".into()])?;
     (parameters.not_before, parameters.not_after) =
         ((now - CLOCK_MARGIN).into(), (now + GENERATED_LIFETIME).into());
     Ok([parameters.self_signed(&key)?.pem(), key.serialize_pem()]
         .map(|text| Pem::new("the generated certificate", &text)))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::crypto::aws_lc_rs::{self, kx_group};
+    use rustls::crypto::{CryptoProvider, SupportedKxGroup};
+    use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConnection};
+
+    use super::*;
+
+    #[test]
+    fn uses_the_key_share_of_each_client() {
+        let certificate = Arc::new(Certificate::load(None).unwrap());
+        let [hybrid, x25519, p384]: [&dyn SupportedKxGroup; 3] =
+            [kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP384R1];
+        for kx_groups in [vec![x25519, p384], vec![p384, x25519], vec![hybrid, x25519, p384]] {
+            let expected_group = kx_groups[0].name();
+            let config = ClientConfig::builder_with_provider(
+                CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() }.into(),
+            )
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(RootCertStore::empty())
+            .with_no_client_auth();
+            let mut client = ClientConnection::new(config.into(), "localhost".try_into().unwrap()).unwrap();
+            let (mut server, mut hello) =
+                (ServerConnection::new(certificate.build_server_config([])).unwrap(), Vec::new());
+
+            client.write_tls(&mut hello).unwrap();
+            server.read_tls(&mut &hello[..]).unwrap();
+            server.process_new_packets().unwrap();
+
+            assert_eq!(
+                server.negotiated_key_exchange_group().map(|group| group.name()),
+                Some(expected_group)
+            );
+        }
+    }
 }

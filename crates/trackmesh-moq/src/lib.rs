@@ -14,6 +14,8 @@ mod descriptors;
 mod egress;
 mod ids;
 mod ingest;
+mod join_meter;
+mod key_exchange;
 mod listeners;
 mod lite;
 mod load;

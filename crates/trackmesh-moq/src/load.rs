@@ -1,8 +1,6 @@
 //! Measures each worker's load. Admits viewers as fast as its spare CPU allows, and closes those that it cannot serve.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -11,10 +9,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::RuntimeMetrics;
 use tokio::sync::Semaphore;
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use trackmesh_transport::read_cpu_limit;
 
 use crate::context::Context;
+use crate::join_meter::JoinMeter;
 use crate::refusal::Refusal;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,7 +33,7 @@ const MIN_ADMISSION_RATE: f64 = 10.0;
 /// The same if viewers are known to be cheap. Their handshakes then take most of the interval.
 const MAX_ADMISSION_RATE: f64 = 250.0;
 /// Handshakes in one interval beyond the admissions, about a tenth of it. They let encoders in, and give refusals a code.
-const EXTRA_HANDSHAKE_COUNT: usize = 15;
+const EXTRA_HANDSHAKE_COUNT: usize = 8;
 /// A worker admits and keeps this many viewers at any load, of which they cannot be the cause.
 const MIN_VIEWERS: usize = 16;
 /// Viewers keep up while they get this share of their tracks.
@@ -49,11 +49,13 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The load of one worker.
 pub(crate) struct Load {
     pub traffic: Arc<Traffic>,
+    pub join_meter: JoinMeter,
     admissions: Semaphore,
     handshakes: Semaphore,
+    /// Held by the connection that is next for `handshakes`.
+    handshake_turn: tokio::sync::Mutex<()>,
     /// Viewers that wait for `admissions`.
     waiting_count: AtomicUsize,
-    handshake_nanoseconds: AtomicU64,
     samples: Mutex<Samples>,
 }
 
@@ -87,7 +89,7 @@ impl Traffic {
 struct Sample {
     /// The share of time in which the worker was busy or waiting for a core.
     busy_share: f64,
-    /// The same without handshakes.
+    /// The same without joins.
     utilization: f64,
     viewer_count: usize,
     offered_bytes: u64,
@@ -104,7 +106,7 @@ struct Samples {
 
 impl Samples {
     fn push_sample(&mut self, sample: Sample) {
-        self.samples.truncate(SAMPLE_COUNT + JOIN_SAMPLE_COUNT - 1);
+        self.samples.truncate(SAMPLE_COUNT - 1);
         self.samples.push_front(sample);
         let recent = self.samples.iter().take(RECENT_SAMPLE_COUNT);
         let is_saturated = recent.map(|sample| sample.busy_share).sum::<f64>()
@@ -125,19 +127,15 @@ impl Samples {
 
     /// Returns how many more viewers like the present ones fit. All load is charged to those that have begun to play.
     fn estimate_spare_viewers(&self) -> f64 {
-        let estimate_capacity = |count| {
-            let samples = self.samples.iter().skip(JOIN_SAMPLE_COUNT).take(count);
-            let playing_count =
-                samples.map(|sample| sample.viewer_count).sum::<usize>() as f64 / count as f64;
-            playing_count * TARGET_UTILIZATION / self.get_mean_utilization(count).max(1e-3)
-        };
-        let capacity = estimate_capacity(SAMPLE_COUNT).min(estimate_capacity(RECENT_SAMPLE_COUNT));
+        let samples = self.samples.iter().skip(JOIN_SAMPLE_COUNT).take(RECENT_SAMPLE_COUNT);
+        let playing_count = samples.map(|sample| sample.viewer_count).sum::<usize>() / RECENT_SAMPLE_COUNT;
+        let capacity = playing_count as f64 * TARGET_UTILIZATION / self.get_utilization().max(1e-3);
         (capacity - self.samples.front().map_or(0, |sample| sample.viewer_count) as f64).max(0.0)
     }
 
     fn count_admissions(&self) -> usize {
         let spare_share = (TARGET_UTILIZATION - self.get_utilization()).max(0.0) / TARGET_UTILIZATION;
-        let estimate = self.estimate_spare_viewers().min(spare_share * MAX_ADMISSION_RATE);
+        let estimate = self.estimate_spare_viewers().min(spare_share.sqrt() * MAX_ADMISSION_RATE);
         estimate.max(spare_share * MIN_ADMISSION_RATE) as usize
     }
 
@@ -163,9 +161,9 @@ impl Samples {
 
 impl Default for Load {
     fn default() -> Self {
-        let (traffic, waiting_count, handshake_nanoseconds, samples) = Default::default();
+        let (traffic, handshake_turn, waiting_count, join_meter, samples) = Default::default();
         let [admissions, handshakes] = [0, EXTRA_HANDSHAKE_COUNT].map(Semaphore::new);
-        Self { traffic, admissions, handshakes, waiting_count, handshake_nanoseconds, samples }
+        Self { traffic, admissions, handshakes, handshake_turn, waiting_count, join_meter, samples }
     }
 }
 
@@ -187,19 +185,10 @@ impl Load {
 
     /// Waits until there is CPU for another handshake.
     pub(crate) async fn admit_handshake(&self) {
+        let _turn = self.handshake_turn.lock().await;
         self.handshakes.acquire().await.expect("the semaphore is never closed").forget();
-    }
-
-    /// Runs `handshake`, whose time does not count as viewers' load.
-    pub(crate) async fn measure_handshake<T>(&self, handshake: impl Future<Output = T>) -> T {
-        let mut handshake = pin!(handshake);
-        poll_fn(|context| {
-            let start_time = Instant::now();
-            let result = handshake.as_mut().poll(context);
-            self.handshake_nanoseconds.fetch_add(start_time.elapsed().as_nanos() as u64, Relaxed);
-            result
-        })
-        .await
+        // The viewers that are playing run between any two handshakes.
+        yield_now().await;
     }
 
     /// `viewer_count` is the number of the worker's viewers.
@@ -262,8 +251,8 @@ pub(crate) async fn follow_load(context: Arc<Context>, metrics: Vec<RuntimeMetri
         let egress_share = compute_share(clocks.1 - start_egress_time).min(1.0);
         for (index, load) in context.loads.iter().enumerate() {
             let busy_time = clocks.2[index] - start_busy_times[index];
-            let handshake_time = Duration::from_nanos(load.handshake_nanoseconds.swap(0, Relaxed));
-            let [busy_share, utilization] = [busy_time, busy_time.saturating_sub(handshake_time)]
+            let join_time = load.join_meter.take_duration();
+            let [busy_share, utilization] = [busy_time, busy_time.saturating_sub(join_time)]
                 .map(|duration| (compute_share(duration) / cores_per_worker).max(egress_share));
             let excess_count = load.apply_sample(Sample {
                 busy_share,

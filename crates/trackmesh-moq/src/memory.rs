@@ -22,6 +22,11 @@ const ENCODER_CACHE_SHARE: f64 = 3.0 / 8.0;
 /// The weight of the previous estimate of a rate, at each update.
 const RATE_SMOOTHING: f64 = 0.8;
 
+/// What a session adds to the heap, roughly.
+const SESSION_BYTES: u64 = 128 << 10;
+/// Free memory is returned to the system once the use has fallen by this much, and by a quarter.
+const MIN_RELEASED_BYTES: u64 = 16 << 20;
+
 pub(crate) struct MemoryBudget {
     total_bytes: u64,
     pub viewer_pool: Pool,
@@ -129,14 +134,31 @@ fn divide_cache(total_bytes: u64, usages: &[CacheUsage]) -> impl Iterator<Item =
     })
 }
 
-/// Applies the budget, and warns while it holds less than one retention of the encoders' frames.
+/// Returns glibc's free pages to the system. By itself it returns only those at the top of a heap.
+fn release_free_memory() {
+    // SAFETY: `malloc_trim` takes no pointer, and may be called from any thread at any time.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "no safe wrapper of `malloc_trim` is maintained")]
+    let _ = unsafe { nix::libc::malloc_trim(0) };
+}
+
+/// Applies the budget, returns memory after a peak, and warns while it holds less than one retention of the encoders' frames.
 pub(crate) async fn follow_memory(context: Arc<Context>) {
     let (budget, retention) = (&context.memory, context.config.client_options.timers.retention);
-    let mut warning_time: Option<Instant> = None;
+    let (mut warning_time, mut peak_bytes, mut is_release_due) = (None::<Instant>, 0, false);
     loop {
         let start_time = Instant::now();
         tokio::time::sleep(UPDATE_INTERVAL).await;
         let rate = budget.update_limits(start_time.elapsed());
+        let used_bytes = budget.get_used_bytes() + SESSION_BYTES * context.sessions.count_sessions() as u64;
+        // It is due one interval after the fall, when closed connections have been freed too.
+        if std::mem::take(&mut is_release_due) {
+            tokio::task::spawn_blocking(release_free_memory);
+        }
+        peak_bytes = used_bytes.max(peak_bytes);
+        if peak_bytes - used_bytes >= MIN_RELEASED_BYTES.max(peak_bytes / 4) {
+            (peak_bytes, is_release_due) = (used_bytes, true);
+        }
         let required_bytes = rate * retention.as_secs_f64() / ENCODER_CACHE_SHARE;
         if required_bytes > budget.total_bytes as f64
             && warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL)

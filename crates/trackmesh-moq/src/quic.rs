@@ -16,9 +16,12 @@ use web_transport_moq::{Request, Session};
 
 use crate::certificate::Certificate;
 use crate::context::Context;
+use crate::join_meter::JoinMeter;
 use crate::session::{ClientSession, HandshakeError, Link, Transport, accept_session};
 use crate::steering::WorkerIdGenerator;
 
+/// The rest of a `ClientHello` that spans several packets. The repetitions of a client that waits are dropped.
+const MAX_QUEUED_HANDSHAKE_BYTES: u64 = 6 << 10;
 /// What a client may have in flight before it publishes.
 const INITIAL_RECEIVE_WINDOW: u32 = 256 << 10;
 /// It carries 640 Mbit/s at a round trip of 200 ms.
@@ -43,7 +46,9 @@ pub(crate) fn build_server_config(certificate: &Arc<Certificate>) -> io::Result<
         .congestion_controller_factory(Arc::new(noq::congestion::Bbr3Config::default()));
     let mut config =
         noq::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).map_err(io::Error::other)?));
-    config.transport_config(transport.into());
+    config.transport_config(transport.into()).incoming_buffer_size(MAX_QUEUED_HANDSHAKE_BYTES);
+    // Tokens serve only to skip a `Retry`, which the gateway never sends.
+    config.validation_token.sent(0);
     Ok(config)
 }
 
@@ -52,10 +57,11 @@ pub(crate) fn create_endpoint(
     server_config: noq::ServerConfig,
     worker_index: usize,
     worker_count: usize,
+    join_meter: JoinMeter,
 ) -> io::Result<noq::Endpoint> {
     let mut config = noq::EndpointConfig::default();
     config.cid_generator(Arc::new(move || Box::new(WorkerIdGenerator { worker_index, worker_count })));
-    noq::Endpoint::new(config, Some(server_config), socket, Arc::new(noq::TokioRuntime))
+    noq::Endpoint::new(config, Some(server_config), socket, Arc::new(join_meter))
 }
 
 /// Fits the buffers of `connection` to its role, and to the `send_bytes` that it should have in flight.

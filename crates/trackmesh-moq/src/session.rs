@@ -19,6 +19,7 @@ use web_transport_moq::noq;
 use crate::access::Access;
 use crate::context::{Context, Phase};
 use crate::ingest::Ingest;
+use crate::join_meter::DRIVER_JOIN_POLL_COUNT;
 use crate::lite::{Draft, FilteredTransport, LibrarySession, filter_requests};
 use crate::names::get_broadcast_name;
 use crate::quic::resize_windows;
@@ -71,7 +72,8 @@ impl Link {
 /// An established session.
 pub(crate) struct ClientSession {
     client: Client,
-    ingest: Ingest,
+    /// `None` for a client that may not publish.
+    ingest: Option<Box<Ingest>>,
     overload_signal: oneshot::Receiver<()>,
 }
 
@@ -94,12 +96,12 @@ pub(crate) async fn accept_session<S>(
 where
     S: web_transport_trait::Session<SendStream: 'static, RecvStream: 'static>,
 {
+    let transport = FilteredTransport::new(transport);
     let measured_transport = transport.clone();
     let read_stats = Box::new(move || {
-        let stats = measured_transport.stats();
+        let stats = web_transport_trait::Session::stats(&measured_transport);
         LinkStats { rtt: stats.rtt(), bytes_sent: stats.bytes_sent(), bytes_received: stats.bytes_received() }
     });
-    let transport = FilteredTransport::new(transport);
     let adapter = LibrarySession::new(transport.clone());
     let mut handshake = moq_net::Server::new().accept_request(Instant::now(), adapter).await?;
     let target = if handshake.path().is_empty() { &link.target } else { handshake.path() };
@@ -133,8 +135,12 @@ where
         }
     };
 
-    let (ingest, root_name) = (Ingest::new(context.clone(), &access), get_broadcast_name(&access.root));
-    if let Ok(origin) = ingest.origin.scope(root_name, &access.publishable) {
+    let root_name = get_broadcast_name(&access.root);
+    let may_publish = !access.publishable.is_empty() && role != Some(Role::Subscriber);
+    let ingest = may_publish.then(|| Box::new(Ingest::new(context.clone(), &access)));
+    if let Some(Ok(origin)) =
+        ingest.as_ref().map(|ingest| ingest.origin.scope(root_name, &access.publishable))
+    {
         handshake = handshake.with_subscriber(origin);
     }
     let viewed_origin = context
@@ -150,7 +156,8 @@ where
     if let Some(origin) = viewed_origin {
         filter_requests(transport, session.version(), origin, &context, &link);
     }
-    tokio::spawn(moq_net::time::run(driver).in_current_span());
+    let meter = context.loads[link.worker_index].join_meter.clone();
+    tokio::spawn(meter.measure_polls(DRIVER_JOIN_POLL_COUNT, moq_net::time::run(driver).in_current_span()));
     let status = SessionStatus {
         id: 0,
         address: link.address,
@@ -213,11 +220,13 @@ impl ClientSession {
         let (token_id, subject) = (grant.identity.id.as_deref(), grant.identity.subject.as_deref());
         tracing::Span::current().record("token_id", token_id).record("subject", subject);
         log_limited!(info, 100, version = %session.version(), "session established");
-        let broadcasts = ingest.watch_broadcasts();
+        let no_broadcasts = watch::Sender::default();
+        let broadcasts =
+            ingest.as_ref().map_or_else(|| no_broadcasts.subscribe(), |ingest| ingest.watch_broadcasts());
         let mut has_sent_goaway = false;
         let result = tokio::select! {
             error = session.closed() => Ok(error),
-            Err(refusal) = ingest.copy_broadcasts(session.version()) => Err(refusal),
+            Some(Err(refusal)) = async { Some(Box::pin(ingest.as_mut()?.copy_broadcasts(session.version())).await) } => Err(refusal),
             Err(refusal) = client.follow_policy() => Err(refusal),
             Ok(()) = overload_signal => Err(Refusal::Overloaded),
             () = client.follow_drain(&mut has_sent_goaway) => Err(Refusal::Draining),
@@ -243,7 +252,9 @@ impl ClientSession {
         context.sessions.remove_session(client.id);
         // The connection would keep the UDP port bound.
         drop(client);
-        ingest.finish_broadcasts(may_reconnect).await;
+        if let Some(ingest) = ingest {
+            Box::pin(ingest.finish_broadcasts(may_reconnect)).await;
+        }
     }
 }
 

@@ -2,7 +2,6 @@
 //!
 //! A new connection waits in a queue, before any cryptography, until the worker has CPU for its handshake.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -12,8 +11,8 @@ use futures_util::FutureExt;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, RuntimeMetrics};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::task::{JoinSet, yield_now};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 use tracing::field::Empty;
 use trackmesh_service::log_limited;
@@ -22,16 +21,19 @@ use web_transport_moq::noq;
 use crate::context::{Context, Phase};
 use crate::quic;
 use crate::refusal::Refusal;
+use crate::session::{ClientSession, HandshakeError};
 use crate::web::WebServer;
 
 /// Connections beyond `max_sessions` that may wait or be in their handshake. A further one is closed at once.
 const MAX_PENDING_CONNECTIONS: usize = 16_384;
-/// How long a connection waits for its handshake. Stock clients give up after 10 s.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long a connection waits for its handshake. Chromium gives up after 5 s.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the TLS, HTTP and MoQ handshakes and the wait for admission together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time in which closes reach the clients, before the UDP port is released.
 const CLOSE_DURATION: Duration = Duration::from_millis(100);
+
+type HandshakeResult = Result<Option<ClientSession>, HandshakeError>;
 
 /// An accepted TCP connection, with the permit for its descriptor.
 pub(crate) type TcpConnection = (std::net::TcpStream, SocketAddr, OwnedSemaphorePermit);
@@ -52,22 +54,7 @@ struct Worker {
     index: usize,
     web_server: Arc<WebServer>,
     connection_counter: Arc<()>,
-    /// The oldest first.
-    queue: VecDeque<QueuedConnection>,
     connections: JoinSet<()>,
-}
-
-struct QueuedConnection {
-    socket: Socket,
-    peer: SocketAddr,
-    deadline: Instant,
-    counter: Arc<()>,
-}
-
-/// Dropping it refuses the connection.
-enum Socket {
-    Quic(Box<noq::Incoming>),
-    Tcp(std::net::TcpStream, OwnedSemaphorePermit),
 }
 
 impl WorkerHandle {
@@ -84,19 +71,19 @@ impl WorkerHandle {
             (oneshot::channel(), oneshot::channel());
         let (start_sender, start_receiver) = std::sync::mpsc::channel();
         let (worker_count, connection_counter) = (context.loads.len(), Arc::new(()));
-        let (queue, connections) = Default::default();
+        let (connections, join_meter) = (JoinSet::new(), context.loads[index].join_meter.clone());
         let worker = Worker {
             context,
             index,
             web_server,
             connection_counter: connection_counter.clone(),
-            queue,
             connections,
         };
         let run_thread = move || {
             let result = Builder::new_current_thread().enable_all().build().and_then(|runtime| {
-                let endpoint = runtime
-                    .block_on(async { quic::create_endpoint(socket, quic_config, index, worker_count) })?;
+                let endpoint = runtime.block_on(async {
+                    quic::create_endpoint(socket, quic_config, index, worker_count, join_meter)
+                })?;
                 Ok((runtime, endpoint))
             });
             // Sending fails only if the gateway has failed to start.
@@ -129,80 +116,81 @@ impl Worker {
         endpoint: noq::Endpoint,
         mut tcp_receiver: mpsc::UnboundedReceiver<TcpConnection>,
     ) {
-        let context = self.context.clone();
-        let (load, mut phase) = (&context.loads[self.index], context.phase.subscribe());
+        let mut phase = self.context.phase.subscribe();
         loop {
-            let deadline = self.queue.front().map(|connection| connection.deadline);
             tokio::select! {
                 _ = phase.wait_for(Phase::has_stopped).map(drop) => break,
                 Some(_) = self.connections.join_next() => {}
-                Some(incoming) = endpoint.accept() => self.push_connection(incoming.remote_address(), Socket::Quic(incoming.into())),
-                Some((stream, peer, permit)) = tcp_receiver.recv() => self.push_connection(peer, Socket::Tcp(stream, permit)),
-                () = load.admit_handshake(), if deadline.is_some() => {
-                    let connection = self.queue.pop_front().expect("`deadline` is that of a connection");
-                    self.spawn_connection(connection);
-                    // The viewers that are playing run between any two handshakes.
-                    yield_now().await;
+                Some(incoming) = endpoint.accept() => {
+                    let (context, index, peer) = (self.context.clone(), self.index, incoming.remote_address());
+                    self.spawn_connection(peer, None, async move {
+                        // Dropping `incoming` refuses it.
+                        run_handshake(&context, index, peer, || quic::accept_connection(context.clone(), index, incoming)).await
+                    });
                 }
-                () = async { sleep_until(deadline.unwrap_or_else(Instant::now)).await }, if deadline.is_some() => {
-                    self.queue.pop_front();
-                    context.sessions.record_refusal(&Refusal::Overloaded);
+                Some((stream, peer, permit)) = tcp_receiver.recv() => {
+                    let (context, index, web_server) = (self.context.clone(), self.index, self.web_server.clone());
+                    self.spawn_connection(peer, Some(permit), async move {
+                        let stream = TcpStream::from_std(stream)?;
+                        // The handshakes of clients that are late with their first message would all run at once.
+                        timeout(HANDSHAKE_TIMEOUT, stream.readable()).await??;
+                        run_handshake(&context, index, peer, || web_server.accept_connection(index, stream)).await
+                    });
                 }
             }
         }
-        drop((self.queue, tcp_receiver));
+        drop(tcp_receiver);
         sleep(CLOSE_DURATION).await;
         endpoint.close(0_u32.into(), b"draining");
         drop(endpoint);
         self.connections.join_all().await;
     }
 
-    fn push_connection(&mut self, peer: SocketAddr, socket: Socket) {
-        let Context { config, sessions, loads, .. } = &*self.context;
-        let max_sessions = config.max_sessions;
-        if self.connections.len() + self.queue.len()
-            >= max_sessions.saturating_add(MAX_PENDING_CONNECTIONS / loads.len())
-        {
-            return sessions.record_refusal(&Refusal::TooManySessions { max_sessions });
-        }
-        let (deadline, counter) = (Instant::now() + QUEUE_TIMEOUT, self.connection_counter.clone());
-        let connection = QueuedConnection { socket, peer, deadline, counter };
-        // Only a handshake shows that a client is an encoder, so one that returns is recognized by its address.
-        if sessions.take_encoder_pass(peer.ip()) {
-            self.spawn_connection(connection)
-        } else {
-            self.queue.push_back(connection)
-        }
-    }
-
-    fn spawn_connection(&mut self, QueuedConnection { socket, peer, counter, .. }: QueuedConnection) {
+    fn spawn_connection(
+        &mut self,
+        peer: SocketAddr,
+        tcp_permit: Option<OwnedSemaphorePermit>,
+        handshake: impl Future<Output = HandshakeResult> + Send + 'static,
+    ) {
         let span = tracing::warn_span!("client", %peer, token_id = Empty, subject = Empty);
-        let (context, index, web_server) = (self.context.clone(), self.index, self.web_server.clone());
+        let Context { config, sessions, loads, phase, .. } = &*self.context;
+        let max_sessions = config.max_sessions;
+        if self.connections.len() >= max_sessions.saturating_add(MAX_PENDING_CONNECTIONS / loads.len()) {
+            return span.in_scope(|| sessions.record_refusal(&Refusal::TooManySessions { max_sessions }));
+        }
+        // The boxes free the state of the handshake when it ends, and allocate that of the session only then.
+        let (handshake, mut phase) = (Box::pin(handshake), phase.subscribe());
+        let guards = (self.connection_counter.clone(), tcp_permit);
         let task = async move {
-            let (_counter, mut _tcp_permit) = (counter, None);
-            let handshake = async {
-                match socket {
-                    Socket::Quic(incoming) => {
-                        quic::accept_connection(context.clone(), index, *incoming).await
-                    }
-                    Socket::Tcp(stream, permit) => {
-                        _tcp_permit = Some(permit);
-                        web_server.accept_connection(index, TcpStream::from_std(stream)?).await
-                    }
-                }
-            };
-            let mut phase = context.phase.subscribe();
-            // The box frees the handshake's state when it ends.
-            let result = tokio::select! {
-                result = Box::pin(context.loads[index].measure_handshake(timeout(HANDSHAKE_TIMEOUT, handshake))) => result,
+            let _guards = guards;
+            let session = tokio::select! {
+                result = handshake => result.map(|session| session.map(|session| Box::pin(session.run_session()))),
                 _ = phase.wait_for(Phase::has_stopped) => return,
             };
-            match result.unwrap_or_else(|error| Err(error.into())) {
-                Ok(Some(session)) => session.run_session().await,
+            match session {
+                Ok(Some(session)) => session.await,
                 Ok(None) => {}
                 Err(error) => log_limited!(debug, 100, error = error.to_string(), "handshake failed"),
             }
         };
         self.connections.spawn(task.instrument(span));
     }
+}
+
+/// Calls `start_handshake` once worker `index` has CPU for it. Returns `None` if the client is refused.
+async fn run_handshake<F: Future<Output = HandshakeResult>>(
+    context: &Context,
+    index: usize,
+    peer: SocketAddr,
+    start_handshake: impl FnOnce() -> F,
+) -> HandshakeResult {
+    let load = &context.loads[index];
+    // Only a handshake shows that a client is an encoder, so one that returns is recognized by its address.
+    if !context.sessions.take_encoder_pass(peer.ip())
+        && timeout(QUEUE_TIMEOUT, load.admit_handshake()).await.is_err()
+    {
+        context.sessions.record_refusal(&Refusal::Overloaded);
+        return Ok(None);
+    }
+    load.join_meter.clone().measure_polls(usize::MAX, timeout(HANDSHAKE_TIMEOUT, start_handshake())).await?
 }

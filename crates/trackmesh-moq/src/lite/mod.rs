@@ -45,7 +45,7 @@ const CONTROL_PRIORITY: u8 = u8::MAX;
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Viewer<S: Session> {
-    transport: S,
+    transport: Arc<S>,
     draft: Draft,
     /// Has the broadcasts that the viewer may get.
     origin: origin::Consumer,

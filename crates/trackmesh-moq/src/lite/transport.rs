@@ -12,7 +12,8 @@ pub(super) type RequestStream<S> = (<S as Session>::SendStream, ReplayedStream<<
 
 #[derive(Clone)]
 pub(crate) struct FilteredTransport<S: Session> {
-    pub(super) inner: S,
+    /// The MoQ library clones its transport for each group, and a clone of `S` copies the client's HTTP request.
+    pub(super) inner: Arc<S>,
     filter: Arc<OnceLock<Filter<S>>>,
 }
 
@@ -38,7 +39,7 @@ impl<R> From<R> for ReplayedStream<R> {
 
 impl<S: Session> FilteredTransport<S> {
     pub(crate) fn new(inner: S) -> Self {
-        Self { inner, filter: Arc::default() }
+        Self { inner: inner.into(), filter: Arc::default() }
     }
 
     /// Makes the MoQ library accept only the bidirectional streams that are sent to the result.
