@@ -30,6 +30,9 @@ pub(super) struct EgressTrack {
     ending_writer: Option<Box<TrackWriter>>,
     /// `Some` for as long as the MoQ library answers requests from it, and passes none on.
     finished_track: Option<FinishedTrack>,
+    /// When another epoch ended the track of viewers. It stands for their next request, which a MoQ library makes only if
+    /// it sees the abort of the track before that of its only group.
+    supersession_time: Option<Instant>,
     /// That of the last frame that a writer had.
     served_epoch: Option<Epoch>,
     pub tail: Tail,
@@ -56,7 +59,14 @@ struct LostSource {
 
 impl EgressTrack {
     pub(super) fn has_viewers(&self) -> bool {
-        self.request.is_some() || self.is_writing() || self.finished_track.is_some()
+        self.has_request() || self.is_writing()
+    }
+
+    /// A finished track stands for the requests that the MoQ library answers from it.
+    fn has_request(&self) -> bool {
+        self.request.is_some()
+            || self.finished_track.is_some()
+            || is_within(self.supersession_time, LISTING_TIMEOUT)
     }
 
     /// Returns whether a timeout is pending, apart from those that only release memory.
@@ -102,10 +112,9 @@ impl EgressTrack {
     }
 
     /// Returns the epoch that can serve the waiting request, if there are both, and its source unless it is native.
-    /// A finished track stands for the requests that the MoQ library answers from it.
     pub(super) fn get_acceptable_epoch(&self) -> Option<(Epoch, Option<Source>)> {
-        let has_request = self.request.is_some() || self.finished_track.is_some();
-        let frame = self.open_group.get_frames().first().filter(|_| has_request && !self.is_aborted())?;
+        let frame =
+            self.open_group.get_frames().first().filter(|_| self.has_request() && !self.is_aborted())?;
         self.find_start()?;
         let is_native = decode_track_info(frame).is_none();
         Some((frame.epoch, (!is_native).then_some(self.source)))
@@ -141,6 +150,7 @@ impl EgressTrack {
         if self.served_epoch.replace(first_frame.epoch) != Some(first_frame.epoch) {
             self.finished_track = None;
         }
+        self.supersession_time = None;
         let Some((start_index, start_sequence)) = self.find_start() else { return };
         let Some((request, _)) = self.request.take() else { return };
         self.tail = Tail::default();
@@ -207,7 +217,7 @@ impl EgressTrack {
                 self.open_group.get_frames().iter().for_each(|frame| writer.write_frame(frame));
                 return true;
             }
-            (true, _) => self.end_writer(false),
+            (true, _) => self.supersede_writer(),
             (false, _) => {}
         }
         false
@@ -227,6 +237,7 @@ impl EgressTrack {
                 self.uncovered_deadline = Some(Instant::now());
             }
             (Some(writer), EndReason::Superseded) if !writer.is_native() => self.is_superseded = true,
+            (Some(_), EndReason::Superseded) => self.supersede_writer(),
             // The encoder's later session, or its next, may continue the track.
             (Some(writer), EndReason::Finished)
                 if self.has_outdated_session && !writer.is_native() && !writer.ends_cleanly(false) =>
@@ -284,7 +295,12 @@ impl EgressTrack {
         for writer in self.writer.take().into_iter().chain(self.ending_writer.take().map(|writer| *writer)) {
             writer.end_track(false);
         }
-        self.finished_track = None;
+        (self.finished_track, self.supersession_time) = (None, None);
+    }
+
+    fn supersede_writer(&mut self) {
+        self.supersession_time = self.writer.as_ref().map(|_| Instant::now());
+        self.end_writer(false);
     }
 
     pub(super) fn end_writer(&mut self, is_finished: bool) {
