@@ -78,6 +78,8 @@ impl Router {
             (None, UpstreamState::Unreachable) => {
                 (OriginTimer::Forget, now + FORGET_DELAY.max(self.timers.retention))
             }
+            // A filter that covered it again within the grace period would make its retraction a failure.
+            (None, _) if self.is_outside_filter(origin) => (OriginTimer::Grace, now),
             (None, _) => (OriginTimer::Grace, now + self.timers.grace_period),
             (Some(next_hop), UpstreamState::Neighbour(current))
                 if current != next_hop
