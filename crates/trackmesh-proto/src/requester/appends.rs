@@ -2,7 +2,6 @@
 
 use super::Requester;
 use crate::Timestamp;
-use crate::cache::prefetch;
 use crate::context::Context;
 use crate::store::{Append, InboundChunk, TrackId, TrackStore};
 
@@ -25,16 +24,26 @@ impl Requester {
         chunks: &mut [InboundChunk<'_>],
         prefetch_readers: impl Fn(TrackId, PrefetchStage),
     ) {
+        let (hints, tracks) = (&self.alias_hints, &self.tracks);
+        chunks.iter().for_each(|chunk| hints.prefetch_hint(chunk.chunk.alias));
+        chunks
+            .iter()
+            .filter_map(|chunk| hints.guess_entry(chunk.chunk.alias))
+            .for_each(|entry| tracks.prefetch(entry));
         for chunk in chunks.iter_mut() {
-            chunk.route = self.aliases.get(&chunk.chunk.alias).copied();
+            let alias = chunk.chunk.alias;
+            chunk.route =
+                match hints.guess_entry(alias).and_then(|entry| Some((entry, tracks.get_by_entry(entry)?))) {
+                    Some((entry, inbound)) if inbound.alias == alias => Some((inbound.id, entry)),
+                    _ => self.aliases.get(&alias).copied().inspect(|(_, entry)| hints.insert(alias, *entry)),
+                };
         }
         if !store.exceeds_cpu_cache() {
             return;
         }
         let iter_routes = || chunks.iter().filter_map(|chunk| Some((chunk.route?, chunk.chunk.bytes.len())));
-        for ((id, entry), _) in iter_routes() {
+        for ((id, _), _) in iter_routes() {
             store[id].prefetch_live_fields();
-            prefetch(&self.tracks[entry]);
             prefetch_readers(id, PrefetchStage::Entries);
         }
         for ((id, _), _) in iter_routes() {
@@ -65,6 +74,7 @@ impl Requester {
     #[inline]
     pub fn commit_append(&mut self, context: &mut Context, store: &TrackStore, append: &Append) {
         (self.tracks[append.entry].next_seq, self.chunk_delay) = (append.end_seq, append.delays.declared);
+        self.alias_hints.reserve(self.tracks.len());
         self.count_chunk(store, append.entry, append.encoded_bytes as usize);
         self.count_payload(context, append.totals.frame_count.into(), append.totals.payload_bytes.into());
     }

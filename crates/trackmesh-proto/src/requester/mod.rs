@@ -1,6 +1,7 @@
 //! The end of one session direction that owns the interest set: it sends edits and fetches, and
 //! puts the routes and records that it receives into a [`TrackStore`] (E1 to E6, D2 to D5).
 
+mod alias_hints;
 mod appends;
 mod edit_queue;
 mod fetches;
@@ -16,6 +17,7 @@ use std::collections::VecDeque;
 use std::ops::{Index, Range};
 use std::time::Duration;
 
+use self::alias_hints::AliasHints;
 pub(crate) use self::appends::PrefetchStage;
 use self::edit_queue::EditQueue;
 use self::fetches::Fetches;
@@ -49,6 +51,7 @@ pub(crate) struct Requester {
     tracks: TrackMap<InboundTrack>,
     /// The same tracks, by the peer's alias.
     aliases: ShardedMap<Alias, (TrackId, EntryId)>,
+    alias_hints: AliasHints,
     fetches: Fetches,
     events: VecDeque<RequesterEvent>,
 }
@@ -112,6 +115,7 @@ impl Requester {
             bucket_counts,
             tracks,
             aliases,
+            alias_hints: AliasHints::default(),
             fetches,
             events,
         }

@@ -120,7 +120,16 @@ impl<T: TrackEntry> TrackMap<T> {
 
     #[inline]
     pub fn prefetch(&self, id: EntryId) {
-        prefetch(&self.entries.0[id.index()]);
+        self.entries.0.get(id.index()).inspect(|entry| prefetch(*entry));
+    }
+
+    /// Returns whichever entry now has `id`.
+    #[inline]
+    pub fn get_by_entry(&self, id: EntryId) -> Option<&T> {
+        match self.entries.0.get(id.index())? {
+            Entry::Occupied(value) => Some(value),
+            Entry::Vacant { .. } => None,
+        }
     }
 
     /// Inserts the entry of a track that has none.
