@@ -1,16 +1,20 @@
-//! Checks the crate's `unsafe` module with loom, in every interleaving that the memory model allows.
+//! Checks `cache/buffer.rs` with loom, in every interleaving that the memory model allows.
 //!
 //! Loom does not see raw memory, so each record has a cell that is written with its bytes, and read with them.
 
 #[allow(dead_code)]
 #[path = "../src/cache/buffer.rs"]
 mod buffer;
+#[allow(dead_code)]
+#[path = "../src/cache/memory.rs"]
+mod memory;
 
 use loom::cell::Cell;
 use loom::sync::Arc;
 use loom::sync::atomic::AtomicU32;
 
 use self::buffer::{Buffer, ENTRY_BYTES, Entry, WriteToken};
+use self::memory::Allocation;
 
 const RECORDS: [&[u8]; 3] = [b"first", b"", b"the third.."];
 /// The last append fills the buffer exactly.
@@ -49,8 +53,10 @@ fn check_contents(model: &Model) -> usize {
 fn reader_sees_only_whole_appends_in_order() {
     loom::model(|| {
         let mut token = WriteToken::default();
-        let model =
-            Arc::new(Model { buffer: Buffer::allocate(&token, CAPACITY), is_written: Default::default() });
+        let model = Arc::new(Model {
+            buffer: Buffer::new(&token, Allocation::new(CAPACITY)),
+            is_written: Default::default(),
+        });
         let reader_model = model.clone();
         let reader = loom::thread::spawn(move || {
             let counts = [(); 3].map(|()| check_contents(&reader_model));
@@ -68,7 +74,7 @@ fn reader_sees_only_whole_appends_in_order() {
 fn bytes_cannot_overwrite_an_entry() {
     loom::model(|| {
         let mut token = WriteToken::default();
-        let buffer = Buffer::allocate(&token, 2 * ENTRY_BYTES);
+        let buffer = Buffer::new(&token, Allocation::new(2 * ENTRY_BYTES));
         let mut appender = buffer.start_append(&mut token);
         appender.push_entry(Entry { offset: 0, arrival_ms: 0, payload_field: 0, boundary_count: 0 });
         appender.push_bytes(&[0; ENTRY_BYTES + 1]);

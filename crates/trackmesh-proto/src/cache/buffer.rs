@@ -1,7 +1,6 @@
 //! An append-only buffer of fixed capacity, which one thread writes while others read it without a lock.
 //!
-//! This is the crate's only `unsafe` code (`journal/shared-logs.md`). Bytes grow from the start of one allocation, and
-//! their index entries from its end:
+//! Bytes grow from the start of one allocation, and their index entries from its end (`journal/shared-logs.md`):
 //!
 //! ```text
 //! | published bytes | unpublished | published entries, newest first |
@@ -9,25 +8,25 @@
 //!
 //! Invariants:
 //!
-//! 1. `data` points to `capacity` bytes that are aligned for [`Entry`]. `capacity` is a multiple of its size.
+//! 1. `memory` is aligned for [`Entry`], and its size is a multiple of that of an entry.
 //! 2. The two published regions are initialised and disjoint, only grow, and are never written again.
 //! 3. Only an [`Appender`] accesses the unpublished region. It borrows the one [`WriteToken`] with `writer_id` mutably,
 //!    so a buffer has at most one.
 //! 4. `published` is stored with `Release` after the writes that it covers, and is loaded with `Acquire` before any read.
 #![allow(unsafe_code, reason = "no safe type lets readers borrow a slice while the rest of it is written")]
 
-use std::alloc::{self, Layout};
-use std::ptr::NonNull;
 use std::slice;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 // `tests/shared_buffer.rs` includes this file, and supplies the type of the model checker.
 use super::AtomicU32;
+use super::memory::{ALIGNMENT, Allocation};
 
 /// A length in a buffer that has an entry fits in 16 bits.
 pub(super) const MAX_CAPACITY: usize = 1 << 16;
 pub(super) const ENTRY_BYTES: usize = size_of::<Entry>();
 const CACHE_LINE_BYTES: usize = 64;
+const _: () = assert!(align_of::<Entry>() <= ALIGNMENT);
 
 /// The position and properties of one record.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -58,17 +57,11 @@ impl Default for WriteToken {
 
 #[derive(Debug)]
 pub(super) struct Buffer {
-    data: NonNull<u8>,
-    capacity: u32,
+    memory: Allocation,
     writer_id: u32,
     /// The number of entries in the high 16 bits, and of bytes in the low 16.
     published: AtomicU32,
 }
-
-// SAFETY: the buffer owns its allocation, which holds plain data.
-unsafe impl Send for Buffer {}
-// SAFETY: by invariants 2 to 4, no byte is written while another thread can access it.
-unsafe impl Sync for Buffer {}
 
 /// The part of a buffer that was published at one time.
 #[derive(Clone, Copy)]
@@ -87,20 +80,19 @@ pub(super) struct Appender<'a> {
 }
 
 impl Buffer {
-    /// Allocates a buffer for `min_capacity` bytes, including entries.
-    pub fn allocate(token: &WriteToken, min_capacity: usize) -> Self {
-        assert!((1..=MAX_CAPACITY).contains(&min_capacity), "`min_capacity` is {min_capacity}");
-        let capacity = min_capacity.next_multiple_of(ENTRY_BYTES);
-        let layout = compute_layout(capacity);
-        // SAFETY: the size of `layout` is not zero.
-        let data = NonNull::new(unsafe { alloc::alloc(layout) });
-        let data = data.unwrap_or_else(|| alloc::handle_alloc_error(layout));
-        Self { data, capacity: capacity as u32, writer_id: token.id, published: AtomicU32::new(0) }
+    /// Panics unless the size of `memory` is a multiple of [`ENTRY_BYTES`], up to [`MAX_CAPACITY`].
+    pub fn new(token: &WriteToken, memory: Allocation) -> Self {
+        let capacity = memory.count_bytes();
+        assert!(
+            capacity <= MAX_CAPACITY && capacity.is_multiple_of(ENTRY_BYTES),
+            "`memory` has {capacity} bytes"
+        );
+        Self { memory, writer_id: token.id, published: AtomicU32::new(0) }
     }
 
     #[inline]
     pub fn capacity(&self) -> usize {
-        self.capacity as usize
+        self.memory.count_bytes()
     }
 
     /// Returns the numbers of published bytes and entries.
@@ -115,9 +107,9 @@ impl Buffer {
         let (byte_count, entry_count) = self.load_counts();
         // SAFETY: both regions are within the allocation and aligned (1), immutable (2) and visible to this thread (4).
         unsafe {
-            let entries = self.data.add(self.capacity() - entry_count * ENTRY_BYTES).cast();
+            let entries = self.memory.get_start().add(self.capacity() - entry_count * ENTRY_BYTES).cast();
             Contents {
-                bytes: slice::from_raw_parts(self.data.as_ptr(), byte_count),
+                bytes: slice::from_raw_parts(self.memory.get_start().as_ptr(), byte_count),
                 entries: slice::from_raw_parts(entries.as_ptr(), entry_count),
             }
         }
@@ -134,16 +126,9 @@ impl Buffer {
     /// Prefetches `byte_count` bytes from `offset`, and the entry with `entry_index`. They need not exist.
     #[inline]
     pub fn prefetch(&self, offset: usize, byte_count: usize, entry_index: usize) {
-        let data = self.data.as_ptr().cast_const();
+        let data = self.memory.get_start().as_ptr().cast_const();
         prefetch_bytes(data.wrapping_add(offset), byte_count);
         prefetch_address(data.wrapping_add(self.capacity()).wrapping_sub((entry_index + 1) * ENTRY_BYTES));
-    }
-}
-
-impl Drop for Buffer {
-    fn drop(&mut self) {
-        // SAFETY: `data` was allocated with this layout, and no `Contents` or `Appender` outlives the buffer.
-        unsafe { alloc::dealloc(self.data.as_ptr(), compute_layout(self.capacity())) }
     }
 }
 
@@ -166,7 +151,8 @@ impl Appender<'_> {
         // SAFETY: the destination is in the unpublished region, which nothing else refers to (3).
         unsafe {
             self.buffer
-                .data
+                .memory
+                .get_start()
                 .add(self.byte_count)
                 .as_ptr()
                 .copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
@@ -181,7 +167,12 @@ impl Appender<'_> {
         self.entry_count += 1;
         // SAFETY: the destination is aligned (1), and in the unpublished region (3).
         unsafe {
-            self.buffer.data.add(self.buffer.capacity() - self.entry_count * ENTRY_BYTES).cast().write(entry)
+            self.buffer
+                .memory
+                .get_start()
+                .add(self.buffer.capacity() - self.entry_count * ENTRY_BYTES)
+                .cast()
+                .write(entry)
         };
     }
 
@@ -191,10 +182,6 @@ impl Appender<'_> {
         assert!(self.entry_count > 0, "only an entry keeps `byte_count` below 2^16");
         self.buffer.published.store((self.entry_count << 16 | self.byte_count) as u32, Ordering::Release);
     }
-}
-
-fn compute_layout(capacity: usize) -> Layout {
-    Layout::from_size_align(capacity, align_of::<Entry>()).expect("`capacity` is at most `MAX_CAPACITY`")
 }
 
 /// Starts to load `value` into the CPU cache, and does not wait for it.

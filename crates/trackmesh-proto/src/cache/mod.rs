@@ -3,6 +3,7 @@
 mod buffer;
 mod group_index;
 mod log;
+mod memory;
 #[allow(dead_code, reason = "for the pull of live records")]
 mod reader;
 mod segment;

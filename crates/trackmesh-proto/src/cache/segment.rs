@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use super::buffer::{Buffer, Contents, ENTRY_BYTES, Entry, MAX_CAPACITY, WriteToken};
+use super::memory::{Allocation, MIN_SLOT_BYTES, Pool};
 use crate::wire::{Chunk, JoinPoint, Reader, Record, RecordKind};
 use crate::{Alias, Rate, Seq, Timestamp};
 
@@ -18,6 +19,9 @@ const MAX_DURATION: Duration = Duration::from_secs(2);
 const CHUNK_QUOTA_BYTES: usize = 8192;
 /// The processor prefetches a longer copy by itself.
 const MAX_PREFETCH_BYTES: usize = 512;
+/// The partly used blocks of a pool take a few MiB, which is too much for a smaller cache (T10).
+const MIN_POOLED_CACHE_BYTES: usize = 32 << 20;
+const MIN_RECORDS_PER_SLOT: usize = 8;
 /// The reference counts, and the segment's element in its log.
 const OVERHEAD_BYTES: usize = 4 * size_of::<usize>();
 
@@ -50,6 +54,8 @@ pub(crate) struct TrackStatus {
 pub(crate) struct SegmentWriter {
     token: WriteToken,
     max_segment_bytes: usize,
+    /// Set while the cache is large.
+    pool: Option<Pool>,
 }
 
 /// The circumstances in which records are stored.
@@ -118,7 +124,20 @@ impl TrackStatus {
 
 impl SegmentWriter {
     pub fn new(max_segment_bytes: usize) -> Self {
-        Self { token: WriteToken::default(), max_segment_bytes }
+        Self { token: WriteToken::default(), max_segment_bytes, pool: None }
+    }
+
+    /// Selects the source of new segments' memory, for a cache that now has `cache_bytes`.
+    pub fn select_allocator(&mut self, cache_bytes: usize) {
+        if cache_bytes >= MIN_POOLED_CACHE_BYTES {
+            self.pool.get_or_insert_default();
+        } else if cache_bytes < MIN_POOLED_CACHE_BYTES / 2 {
+            self.pool = None;
+        }
+    }
+
+    fn allocate_exact(&self, min_bytes: usize) -> Buffer {
+        Buffer::new(&self.token, Allocation::new(min_bytes.next_multiple_of(ENTRY_BYTES)))
     }
 
     /// Returns a segment that starts with `record`, and links `previous` to it. It is sealed unless the record `is_head`.
@@ -156,7 +175,15 @@ impl SegmentWriter {
         // The end record is never evicted, so it has a minimal segment of its own.
         let scale = if matches!(record.kind, RecordKind::End { .. }) { 0.0 } else { scale };
         let expected_bytes = ((byte_count as f32 * scale) as usize).min(self.max_segment_bytes);
-        Segment::new(Buffer::allocate(&self.token, expected_bytes.max(record_bytes)), seq, arrival)
+        // This is the nearest power of two. A segment that holds only a few records would waste the rest of its slot.
+        let slot_bytes = (expected_bytes * 2 / 3 + 1).next_power_of_two();
+        let suits_slot = (MIN_SLOT_BYTES..=self.max_segment_bytes).contains(&slot_bytes)
+            && (slot_bytes == MAX_SEGMENT_BYTES || slot_bytes >= MIN_RECORDS_PER_SLOT * record_bytes);
+        let buffer = match self.pool.as_ref().filter(|_| suits_slot) {
+            Some(pool) => Buffer::new(&self.token, pool.allocate(slot_bytes)),
+            None => self.allocate_exact(expected_bytes.max(record_bytes)),
+        };
+        Segment::new(buffer, seq, arrival)
     }
 
     /// Returns a copy of `segment` without its unused capacity, if that exceeds a third of the used.
@@ -165,7 +192,7 @@ impl SegmentWriter {
         if segment.buffer.capacity() - used_bytes <= (used_bytes / 3).max(ENTRY_BYTES) {
             return None;
         }
-        let buffer = Buffer::allocate(&self.token, used_bytes);
+        let buffer = self.allocate_exact(used_bytes);
         let (contents, mut appender) = (segment.buffer.load_contents(), buffer.start_append(&mut self.token));
         appender.push_bytes(contents.bytes);
         contents.entries.iter().rev().for_each(|entry| appender.push_entry(*entry));

@@ -145,3 +145,32 @@ fn second_writer_is_refused() {
     log.writer = SegmentWriter::new(SEGMENT_BYTES);
     log.insert_records([1]);
 }
+
+#[test]
+fn pool_gives_disjoint_slots_and_frees_its_blocks_after_a_peak() {
+    const PEAK_BYTES: usize = 64 << 20;
+    let (pool, mut rng) = (memory::Pool::default(), fastrand::Rng::with_seed(1));
+    let (mut allocations, mut live_bytes) = (std::collections::VecDeque::new(), 0);
+    for max_bytes in [PEAK_BYTES, PEAK_BYTES / 16] {
+        for _ in 0..20_000 {
+            allocations.push_back(pool.allocate(memory::MIN_SLOT_BYTES << rng.usize(..7)));
+            live_bytes += allocations.back().unwrap().count_bytes();
+            while live_bytes > max_bytes {
+                let index = rng.usize(..allocations.len().min(100));
+                live_bytes -= allocations.swap_remove_front(index).unwrap().count_bytes();
+            }
+        }
+        let mut ranges = Vec::from_iter(
+            allocations.iter().map(|slot| (slot.get_start().addr().get(), slot.count_bytes())),
+        );
+        ranges.sort_unstable();
+        assert!(
+            ranges
+                .array_windows()
+                .all(|[(start, byte_count), (next_start, _)]| start + byte_count <= *next_start)
+        );
+        assert!(pool.count_bytes() <= max_bytes + max_bytes / 8 + (12 << 20), "{} bytes", pool.count_bytes());
+    }
+    allocations.clear();
+    assert_eq!(pool.count_bytes(), 0);
+}

@@ -56,6 +56,7 @@ impl TrackStore {
         let start = std::mem::replace(&mut self.sweep_index, if end == capacity { 0 } else { end });
         self.schedule_sweep(context);
         self.schedule_eviction(context);
+        self.writer.get_mut().select_allocator(self.cache_bytes);
         context.budget.spend(Work::Read, end - start);
         if end == capacity {
             self.evictor.finish_sweep(&context.limits);
