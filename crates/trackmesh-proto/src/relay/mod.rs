@@ -137,6 +137,12 @@ impl RelayCore {
         self.0.role.forwarder.get_inbound_state().store.find_shortfall(&self.0.node.context, now)
     }
 
+    /// Returns whether the cache has recently evicted records that a session had yet to send. Further input then displaces
+    /// more of them, so a driver should favour output.
+    pub fn is_evicting_unsent_records(&self) -> bool {
+        self.0.role.forwarder.get_inbound_state().store.paces_fetches()
+    }
+
     /// Raises the transit cost, and tells clients that the process exits within `timeout`.
     pub fn start_drain(&mut self, now: Timestamp, timeout: Duration) {
         self.0.update(now, |relay, node| relay.start_drain(node, timeout));

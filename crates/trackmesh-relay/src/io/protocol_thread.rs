@@ -69,6 +69,8 @@ impl ProtocolThread {
     pub fn run_round(&mut self, scheduler: &mut Scheduler) -> Duration {
         let now = read_clock();
         report_cpu_shortage(&mut scheduler.core, now);
+        let favours_output = scheduler.core.is_evicting_unsent_records();
+        scheduler.shards.iter_mut().for_each(|shard| shard.favours_output = favours_output);
         self.start_barrier(scheduler, now);
         self.send_commands(scheduler, 0);
         self.process_input(scheduler);

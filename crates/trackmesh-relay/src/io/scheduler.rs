@@ -23,6 +23,8 @@ use super::{ClosedSession, EstablishedSession, OpenSession};
 
 /// Bounds how long a move keeps a shard from its other sessions: about 2 µs for each.
 const MAX_SESSIONS_PER_MOVE: usize = 1024;
+/// With two batches, one link gets half of what many saturated inputs do (`journal/cache-collapse.md`).
+const MAX_FAVOURED_BATCH_COUNT: u8 = 12;
 
 pub(super) struct Scheduler {
     pub core: RelayCore,
@@ -44,6 +46,8 @@ pub(super) struct ShardState {
     pub is_barrier_pending: bool,
     /// As of the last barrier.
     pub busy_duration: Duration,
+    /// See [`RelayCore::is_evicting_unsent_records`].
+    pub favours_output: bool,
 }
 
 impl ShardState {
@@ -335,7 +339,11 @@ impl Session {
     /// Output is built only when the socket has accepted the previous batch, so that nothing queues ahead of a
     /// marker. A fast link has two batches, so that its worker need not wait for this thread.
     fn schedule_output(&mut self, now: Timestamp, id: SessionId, shards: &mut [ShardState]) {
-        let max_pending_count = if self.batch_bytes > MAX_BATCH_BYTES && self.shard > 0 { 2 } else { 1 };
+        let max_pending_count = match self.batch_bytes > MAX_BATCH_BYTES && self.shard > 0 {
+            true if self.is_link && shards[self.shard].favours_output => MAX_FAVOURED_BATCH_COUNT,
+            true => 2,
+            false => 1,
+        };
         let is_ready = self.has_output && !self.is_removing && self.pending_batch_count < max_pending_count;
         if is_ready && !replace(&mut self.is_queued, true) {
             shards[self.shard].output_queue.push((id, now), Priority::new(self.is_link, self.has_backlog));
