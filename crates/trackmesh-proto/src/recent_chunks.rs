@@ -21,6 +21,8 @@ const MAX_CHUNK_BYTES: usize = 4096;
 const HEADER_BYTES: usize = 32;
 /// The processor prefetches the rest of a longer copy by itself.
 const MAX_PREFETCH_BYTES: usize = 512;
+/// How far ahead of the writes a block is prefetched.
+const WRITE_AHEAD_BYTES: usize = 1024;
 
 #[derive(Debug, Default)]
 pub(crate) struct RecentChunks {
@@ -75,6 +77,9 @@ impl RecentChunks {
         block.bytes.extend_from_slice(header.as_flattened());
         block.bytes.extend_from_slice(run.bytes);
         block.written_at = arrival;
+        // The block was last used a quarter of a second ago, and a store that misses delays every later one.
+        let next_bytes = block.bytes.spare_capacity_mut().get(WRITE_AHEAD_BYTES..).unwrap_or_default();
+        prefetch_slice(&next_bytes[..next_bytes.len().min(byte_count)]);
         Some(id)
     }
 
@@ -82,6 +87,7 @@ impl RecentChunks {
     fn add_block(&mut self, now: Timestamp) {
         let mut bytes = self.pop_block(now).unwrap_or_else(|| Vec::with_capacity(BLOCK_BYTES));
         bytes.clear();
+        prefetch_slice(&bytes.spare_capacity_mut()[..WRITE_AHEAD_BYTES]);
         self.blocks.push_back(Block { bytes, written_at: now });
     }
 
