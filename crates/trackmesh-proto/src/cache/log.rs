@@ -318,6 +318,19 @@ impl Log {
             .map(|segment| segment.seqs().start)
     }
 
+    /// Prefetches the newest segment, and what [`Self::prefetch_oldest`] reads.
+    #[inline]
+    pub fn prefetch_list(&self) {
+        self.prefetch_newest();
+        self.segments.front().inspect(|owned| prefetch(*owned));
+    }
+
+    /// Prefetches the segments that expiry examines.
+    #[inline]
+    pub fn prefetch_oldest(&self) {
+        self.iter_segments().take(2).for_each(prefetch);
+    }
+
     /// Prefetches what [`Self::prefetch_newest`] reads.
     #[inline]
     pub fn prefetch_newest_pointer(&self) {

@@ -4,6 +4,7 @@ use crate::store::Eviction;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::candidates::Tier;
 use super::evict::Selection;
 use super::protection::Protection;
 use super::{Readers, TrackId, TrackStore};
@@ -15,13 +16,18 @@ use crate::timer::Timer;
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds one step of the sweep to about half a millisecond.
 const SWEEP_STEP_TRACK_COUNT: usize = 1024;
+/// Each stage of the prefetch of a log is this many tracks ahead of the next.
+const PREFETCH_DISTANCE: usize = 6;
 
 /// The track indexes that one step of the sweep has yet to visit.
 pub(crate) struct SweepStep(Range<usize>);
 
 impl SweepStep {
     pub fn pop_track(&mut self, store: &TrackStore) -> Option<TrackId> {
-        self.0.find(|index| store.tracks.contains(*index)).map(|index| TrackId(index as u32))
+        let index = self.0.find(|index| store.tracks.contains(*index))?;
+        store.tracks.get(index + 2 * PREFETCH_DISTANCE).inspect(|track| track.log.prefetch_list());
+        store.tracks.get(index + PREFETCH_DISTANCE).inspect(|track| track.log.prefetch_oldest());
+        Some(TrackId(index as u32))
     }
 }
 
@@ -68,7 +74,7 @@ impl TrackStore {
     pub fn expire_records(&mut self, context: &mut Context, readers: &impl Readers, id: TrackId) {
         self.approach_lowered_limit(context, readers);
         self.update_tier(id);
-        self.measure_rate(context.now, id);
+        self.refresh_rate(context.now, id);
         self.expire_reservation(context.now, readers, id);
         // The request of a reader that returns within retention needs a redial, routes and edits to arrive.
         let recovery_time = if readers.may_serve_recovery() {
@@ -78,7 +84,9 @@ impl TrackStore {
         };
         let max_age = (context.timers.retention + recovery_time).max(context.timers.cache_duration);
         let selection = Selection::OlderThan(max_age);
-        if self.evict_segments(context, readers, id, Protection::OpenAndCurrentGroups, selection) > 0 {
+        if self[id].tier == Some(Tier::ClosedGroups)
+            && self.evict_segments(context, readers, id, Protection::OpenAndCurrentGroups, selection) > 0
+        {
             self.tracks[id.index()].eviction.get_or_insert(Eviction::Retention);
         }
         if let Some(gaps) = self.withdrawn_gaps.get_mut(&id) {

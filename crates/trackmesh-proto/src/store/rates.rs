@@ -4,8 +4,19 @@ use super::{TrackId, TrackStore};
 use crate::Timestamp;
 use crate::rate::{Rate, RateSource};
 
+/// The rate of a track that has been idle for this long only decays, and is measured once in this time.
+const IDLE_INTERVAL_SECONDS: u64 = 16;
+
 impl TrackStore {
-    pub(super) fn measure_rate(&mut self, now: Timestamp, id: TrackId) {
+    /// Follows the sweep of track `id`.
+    pub(super) fn refresh_rate(&mut self, now: Timestamp, id: TrackId) {
+        let idle_seconds = self[id].log.get_last_write().map_or(0, |time| now.duration_since(time).as_secs());
+        if idle_seconds < IDLE_INTERVAL_SECONDS || idle_seconds.is_multiple_of(IDLE_INTERVAL_SECONDS) {
+            self.measure_rate(now, id);
+        }
+    }
+
+    fn measure_rate(&mut self, now: Timestamp, id: TrackId) {
         let track = &mut self.tracks[id.index()];
         if track.rate_source != RateSource::Upstream {
             let rate = track.rate.update(track.log.measure_arrivals(now));
