@@ -17,8 +17,6 @@ mod diagnostics;
 mod dialler;
 mod handshake;
 mod handshake_pool;
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-mod huge_pages;
 mod io;
 mod lifecycle;
 mod link_certificates;

@@ -1,4 +1,4 @@
-//! Moves the densely used memory of a large relay to huge pages (`journal/cache-memory.md`).
+//! Moves the densely used memory of a large process to huge pages (`journal/cache-memory.md`).
 //!
 //! Most accesses to a track miss the TLB. Huge pages on every fault would multiply the memory of an idle relay, and let
 //! a fault wait for compaction, so a background thread converts the ranges that are already in use.
@@ -20,7 +20,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const GROWTH_DIVISOR: usize = 32;
 const CHECKS_PER_PASS: u32 = 15;
 
-pub(crate) async fn maintain_huge_pages() -> Infallible {
+/// Runs for the life of the process. A small one costs a read of `/proc/self/statm` at each check.
+pub async fn maintain_huge_pages() -> Infallible {
     let (mut converted_bytes, mut skipped_count) = (0, 0);
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
