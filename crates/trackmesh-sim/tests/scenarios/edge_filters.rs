@@ -343,3 +343,26 @@ fn edge_that_joins_another_partition_gets_the_gap_of_an_expired_claim() {
         check_gaps(world, &[(subscriber, true)])
     });
 }
+
+/// The subscriber's `RECALL` precedes the first link of the new process, which does not know its partition yet.
+#[test]
+fn restarted_edge_without_a_link_gets_a_gap_only_for_an_origin_that_has_come_and_gone() {
+    run_cases([(seconds(3), false), (seconds(100), true)], |simulation, &(duration, has_origin)| {
+        let world = &mut simulation.world;
+        let Region { venues, hubs, edges, .. } = Region::start(world);
+        let subscriber = add_match_viewer(world, &edges[..1], 17);
+        world.run_for(AGEING_TIME);
+        hubs.iter().for_each(|hub| world.cut_link(edges[0], *hub));
+        if has_origin {
+            let publisher = world.add_publisher("encoder", &venues[..1]);
+            publish_clip(world, publisher, CAMERA);
+            world.run_for(seconds(5));
+            [publisher, venues[0]].into_iter().for_each(|node| world.crash_node(node));
+            world.run_for(seconds(3));
+        }
+        world.restart_node(edges[0]);
+        world.run_for(duration);
+        hubs.iter().for_each(|hub| world.heal_link(edges[0], *hub));
+        check_gaps(world, &[(subscriber, has_origin)])
+    });
+}
