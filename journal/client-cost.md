@@ -18,11 +18,12 @@ a client's state: `process_events`, `start_chunk` and the checker's histogram. A
 | An empty event queue is freed, and a short batch has no arena | Writes to 14 KB that is particular to the client. The next client gets the same memory from the allocator, still cached. |
 | `SubscriberCore::prefetch_state` follows the pointers to the tracks level by level, before the read | Serial misses |
 | The subscribers of a replayer thread share a command queue and a delivery histogram | A channel poll, a tracing span and two B-tree searches |
+| The replayer moves its dense memory to huge pages, [as a relay does](cache-memory.md) | TLB misses |
 | A busy replayer thread looks for input every 500 µs | A wake-up that the relay's write would pay for on loopback. The wait counts in every reported time. |
 
 ## Measurements
 
-Together, on a quiet 32-core AMD EPYC machine: the first 20 s of a cup final with 10,000 viewers and no failure, with the same relay code, before its new flush policy. Three alternating runs each, with no violation.
+Together, but without the huge pages and the scheduler below, on a quiet 32-core AMD EPYC machine: the first 20 s of a cup final with 10,000 viewers and no failure, with the same relay code, before its new flush policy. Three alternating runs each, with no violation.
 
 | | Before | After |
 |---|---|---|
