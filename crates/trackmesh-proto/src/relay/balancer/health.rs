@@ -45,6 +45,7 @@ impl Relay {
         let lagging_subscribers = self.list_lagging_subscribers(context, sessions);
         self.update_shortages(context, sessions);
         self.balancer.has_saturated_upstreams = self.has_saturated_upstreams(context, sessions);
+        let has_saturated_next_hops = self.has_saturated_next_hops(context);
         let (now, balancer) = (context.now, &mut self.balancer);
         let is_short_of_cpu = is_short_of_cpu(context) || is_throttled(context);
         context.reactions.record_shortage(now, Slot::LOCAL, is_short_of_cpu.then_some(0));
@@ -70,7 +71,12 @@ impl Relay {
                 false => find_rank(&lagging_subscribers, session.id),
             };
             let has_saturated_upstreams = balancer.has_saturated_upstreams;
-            let shortage_distance = if full_uplink_rank.is_none() { shortage_distance } else { 0 };
+            let shortage_distance = match full_uplink_rank {
+                Some(_) => 0,
+                // A relay with few clients may not lag yet.
+                None if has_saturated_next_hops && !session.has_relay_peer() => 1,
+                None => shortage_distance,
+            };
             let health =
                 Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank, shortage_distance };
             if std::mem::replace(&mut session.reported_health, health) != health {
@@ -94,6 +100,14 @@ impl Relay {
             && upstreams.all(|session| {
                 is_short_of_cpu(session) || sessions[Slot::from(session)].peer_health.has_saturated_upstreams
             })
+    }
+
+    /// Returns whether a client that moved here would get most origins through a neighbour that is short of CPU.
+    fn has_saturated_next_hops(&self, context: &Context) -> bool {
+        let upstreams = &self.forwarder.get_inbound_state().upstreams;
+        let origins = upstreams.iter_remote_origins().take(SAMPLED_ORIGIN_COUNT);
+        let slots = origins.filter_map(|origin| upstreams.get_slot(origin.into()));
+        slots.map(|slot| if context.reactions.is_short_of_cpu(slot) { 1 } else { -1 }).sum::<i32>() > 0
     }
 
     /// Records the `HEALTH` of each neighbour, and from it this relay's own distance to a shortage of CPU (R12).
