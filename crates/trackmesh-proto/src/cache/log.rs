@@ -9,6 +9,7 @@ use super::buffer::prefetch;
 use super::reader::LogReader;
 use super::segment::{CachedRecord, Segment, SegmentWriter, Stamp, TrackStatus};
 use crate::limits::MAX_FRAGMENT_BYTES;
+use crate::slot::Slot;
 use crate::wire::{Chunk, JoinPoint, Record};
 use crate::{Seq, Timestamp};
 
@@ -85,7 +86,7 @@ impl Log {
 
     /// Returns a reader at `seq`, if that record is cached or is the next of the live stream.
     #[inline]
-    #[allow(dead_code, reason = "for the pull of live records")]
+    #[allow(dead_code, reason = "for readers on other threads (`journal/shared-logs.md`)")]
     pub fn open_reader(&self, seq: Seq) -> Option<LogReader> {
         let segment = self.find_segment(seq)?;
         let mut reader = (seq <= segment.seqs().end).then(|| LogReader::new(segment.clone(), seq))?;
@@ -208,6 +209,16 @@ impl Log {
             seq += 1;
         }
         Some(seq)
+    }
+
+    /// Returns the one session for which [`Self::append_chunk`] may be called.
+    #[inline]
+    pub fn get_supplier(&self) -> Option<Slot> {
+        self.newest.as_deref().map(Segment::get_supplier)
+    }
+
+    pub fn set_supplier(&mut self, slot: Slot) {
+        self.newest.as_deref().inspect(|segment| segment.set_supplier(slot));
     }
 
     /// Makes a segment from [`Self::append_chunk`] the newest, and returns its allocated bytes.

@@ -4,7 +4,7 @@ mod buffer;
 mod group_index;
 mod log;
 mod memory;
-#[allow(dead_code, reason = "for the pull of live records")]
+#[allow(dead_code, reason = "for readers on other threads (`journal/shared-logs.md`)")]
 mod reader;
 mod segment;
 #[cfg(test)]
@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicU32;
 pub(crate) use buffer::{prefetch, prefetch_slice};
 pub(crate) use group_index::GroupIndex;
 pub(crate) use log::{Log, Retention};
-#[allow(unused_imports, reason = "for the pull of live records")]
+#[allow(unused_imports, reason = "for readers on other threads (`journal/shared-logs.md`)")]
 pub(crate) use reader::{LogReader, ReadStop};
 pub(crate) use segment::{
     CachedRecord, MAX_SEGMENT_BYTES, RecordRun, Segment, SegmentSlice, SegmentWriter, TrackStatus,

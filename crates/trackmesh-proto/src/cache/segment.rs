@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::buffer::{Buffer, Contents, ENTRY_BYTES, Entry, MAX_CAPACITY, WriteToken};
 use super::memory::{Allocation, MIN_SLOT_BYTES, Pool};
+use crate::slot::Slot;
 use crate::wire::{Chunk, JoinPoint, Reader, Record, RecordKind};
 use crate::{Alias, Rate, Seq, Timestamp};
 
@@ -37,6 +38,8 @@ pub(crate) struct Segment {
     written_at_micros: AtomicU64,
     /// An encoded [`TrackStatus`].
     status: AtomicU32,
+    /// The slot of the session that has sent the latest live record. Only the writer uses it.
+    supplier: AtomicU32,
     /// Set once the live stream continues elsewhere. It is weak, so that a stale reader retains no later segment.
     next: OnceLock<Weak<Segment>>,
 }
@@ -155,7 +158,10 @@ impl SegmentWriter {
         if !is_head {
             segment.seal(Weak::new());
         }
-        previous.inspect(|previous| previous.seal(Arc::downgrade(&segment)));
+        if let Some(previous) = previous {
+            segment.set_supplier(previous.get_supplier());
+            previous.seal(Arc::downgrade(&segment));
+        }
         segment
     }
 
@@ -232,8 +238,8 @@ fn count_stored_bytes(record: &Record<'_>) -> usize {
 
 impl Segment {
     fn new(buffer: Buffer, first_seq: Seq, first_arrival: Timestamp) -> Self {
-        let (written_at_micros, status, next) = Default::default();
-        Self { buffer, first_seq, first_arrival, written_at_micros, status, next }
+        let (written_at_micros, status, supplier, next) = Default::default();
+        Self { buffer, first_seq, first_arrival, written_at_micros, status, supplier, next }
     }
 
     #[inline]
@@ -269,6 +275,15 @@ impl Segment {
     #[inline]
     pub(super) fn get_status(&self) -> TrackStatus {
         TrackStatus::decode(self.status.load(Relaxed))
+    }
+
+    #[inline]
+    pub(super) fn get_supplier(&self) -> Slot {
+        Slot(self.supplier.load(Relaxed))
+    }
+
+    pub(super) fn set_supplier(&self, slot: Slot) {
+        self.supplier.store(slot.0, Relaxed);
     }
 
     /// Tells readers that the live stream continues in `next`, or if that is dangling, that they must ask the log.
@@ -431,7 +446,7 @@ impl<'a> CachedRecord<'a> {
     }
 
     #[inline]
-    #[allow(dead_code, reason = "for the pull of live records")]
+    #[allow(dead_code, reason = "for readers on other threads (`journal/shared-logs.md`)")]
     pub fn get_status(self) -> TrackStatus {
         self.segment.get_status()
     }

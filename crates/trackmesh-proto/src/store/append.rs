@@ -135,7 +135,7 @@ impl Appender<'_> {
     ) -> bool {
         let (track, now, slot) = (&self.store[id], self.now, self.slot);
         // Only one session can have uncommitted records, so its stream is at the end of the log.
-        let is_in_order = next_seq == track.head_seq && track.live_supplier == slot;
+        let is_in_order = next_seq == track.head_seq && track.log.get_supplier() == Some(slot);
         if !is_in_order || track.is_ended || chunk.totals.has_end || next_seq.0 > MAX_SEQ / 2 {
             return false;
         }
@@ -215,7 +215,7 @@ impl TrackStore {
 
     /// Follows a new live record from the session in `slot`, whose next chunks may take the short path.
     pub fn set_live_supplier(&mut self, id: TrackId, slot: Slot) {
-        self.tracks[id.index()].live_supplier = slot;
+        self.tracks[id.index()].log.set_supplier(slot);
     }
 }
 

@@ -196,9 +196,11 @@ impl TrackStore {
             }
             self.evictor.has_evicted_unread_records |= protection > Protection::UnreadRecords;
             let target_bytes = compute_target(self.evictor.search_bytes);
-            // The step may take as long again as those before it, or it would stop short of their margin.
+            // The step may take as long again as those before it, or it would stop short of their margin. A publisher has
+            // the only copy, and stops as early as it can.
+            let search_bytes = if readers.can_refetch_records() { self.evictor.search_bytes } else { 0 };
             let budget = WorkBudget::with_delay(Duration::from_nanos(
-                (self.evictor.search_bytes / MARGIN_BYTES_PER_NANOSECOND) as u64,
+                (search_bytes / MARGIN_BYTES_PER_NANOSECOND) as u64,
             ));
             let step = &mut Step { protection, target_bytes, budget, protected_count: 0 };
             let (mut drawn_count, mut bytes_before_pass) = (0, self.cache_bytes);

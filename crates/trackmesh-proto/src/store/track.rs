@@ -19,7 +19,6 @@ use crate::budget::Work;
 use crate::cache::{Log, SegmentWriter, TrackStatus, prefetch};
 use crate::collections::CompactList;
 use crate::context::Context;
-use crate::slot::Slot;
 use crate::wire::{Chunk, JoinPoint, Record, RecordKind};
 use crate::{Alias, Epoch, OriginId, Path, Seq, Timestamp};
 
@@ -38,7 +37,7 @@ pub(crate) enum Eviction {
 
 /// The store returns only shared references, so the fields are read-only outside it.
 ///
-/// The 64 bytes from the end of `log` to `join.seq` are all that a live record needs.
+/// The bytes from the end of `log` to `join.seq` are all that a live record needs.
 #[derive(Debug)]
 #[repr(C)]
 pub(crate) struct Track {
@@ -57,8 +56,6 @@ pub(crate) struct Track {
     pub publisher_backlog_ms: u16,
     /// Payload received at or after `join`.
     open_group_bytes: u32,
-    /// The session that has sent the latest new live record.
-    pub(super) live_supplier: Slot,
     /// That at which it is published (R9).
     pub rate: Rate,
     pub rate_source: RateSource,
@@ -73,6 +70,8 @@ pub(crate) struct Track {
     pub eviction: Option<Eviction>,
     /// See [`Self::get_join_time`]. It wraps after 49 days.
     join_time_ms: u32,
+    /// Set while the store has another track with this path.
+    pub path_id: Option<PathId>,
     pub join: JoinPoint,
     pub metadata: Arc<TrackMetadata>,
     pub path: Path,
@@ -83,8 +82,6 @@ pub(crate) struct Track {
     pub start_micros: i64,
     /// The origins that have offered the track. A client knows none.
     pub origins: CompactList<OriginId>,
-    /// Set while the store has another track with this path.
-    pub path_id: Option<PathId>,
     /// How late `start_micros` may be.
     pub max_start_error_ms: u16,
     /// The sweeps since something last supplied the track.
@@ -157,7 +154,6 @@ impl Track {
             log,
             origins,
             open_group_bytes,
-            live_supplier: Slot::LOCAL,
             tier: None,
             idle_sweep_count: 0,
         }
