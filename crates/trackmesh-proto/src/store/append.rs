@@ -233,3 +233,73 @@ impl Track {
             .map_or(0, |interval| self.publisher_backlog_ms.saturating_add(interval.as_millis() as u16));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cache::{MAX_SEGMENT_BYTES, ReadStop};
+    use crate::context::Context;
+    use crate::wire::{Announce, JoinPoint, Record, RecordKind};
+    use crate::{Alias, Epoch, Limits, Scope, Timers};
+
+    const SUPPLIER: Slot = Slot(3);
+    const GROUP_LENGTH: u64 = 10;
+    /// These records take several segments.
+    const END_SEQ: Seq = Seq(1_000);
+
+    fn build_record(seq: u64) -> Record<'static> {
+        let kind = match seq % GROUP_LENGTH {
+            0 => RecordKind::GroupStart { group: seq / GROUP_LENGTH },
+            _ => RecordKind::Continuation,
+        };
+        Record { kind, has_more_fragments: false, payload: &[7; 200] }
+    }
+
+    /// Appends record `seq` for a session whose stream was at record 1 at the last commit.
+    fn append_record(store: &TrackStore, id: TrackId, slot: Slot, seq: u64) -> bool {
+        let (mut records, mut input) = (Vec::new(), Vec::new());
+        build_record(seq).encode(&mut records);
+        Chunk::new(Alias(0), 1, &records).encode(&mut input);
+        let chunk = InboundChunk::decode(&mut Reader::new(&input)).unwrap();
+        let delays = ChunkDelays { declared: 0, lag: 0, is_from_client: false };
+        store.start_appends(Timestamp::ZERO, slot).append_chunk(
+            (id, EntryId::from_index(0)),
+            Seq(1),
+            &chunk,
+            delays,
+        )
+    }
+
+    #[test]
+    fn thread_that_shares_the_store_reads_records_before_their_commit() {
+        let context = &mut Context::new(Timestamp::ZERO, Timers::default(), Limits::default());
+        let mut store = TrackStore::new(context, MAX_SEGMENT_BYTES);
+        let id = store.insert(context, &Announce::new(Scope::ANY, Alias(0), "/a".parse().unwrap(), Epoch(1)));
+        store.insert_record(context.now, id, Seq(0), &build_record(0));
+        store.set_live_supplier(id, SUPPLIER);
+
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut reader = store[id].log.open_reader(Seq(0)).unwrap();
+                while let seq = reader.get_seq()
+                    && seq < END_SEQ
+                {
+                    match reader.poll_record().map(|record| record.decode() == build_record(seq.0)) {
+                        Ok(true) => reader.advance(1),
+                        result => assert_eq!(result, Err(ReadStop::AtHead)),
+                    }
+                }
+            });
+            assert!((1..END_SEQ.0).all(|seq| append_record(&store, id, SUPPLIER, seq)));
+        });
+        assert!(!append_record(&store, id, Slot(4), 1), "a second session has appended a duplicate");
+        assert_eq!((store[id].head_seq, store[id].join), (Seq(1), JoinPoint::default()));
+
+        while store.commit_append(context.now).is_some() {}
+        let track = &store[id];
+        let join = JoinPoint { seq: Seq(END_SEQ.0 - GROUP_LENGTH), group: END_SEQ.0 / GROUP_LENGTH - 1 };
+        assert_eq!((track.head_seq, track.known_end, track.join), (END_SEQ, END_SEQ, join));
+        assert_eq!(track.log.find_next_missing(Seq(0)), END_SEQ);
+        assert_eq!(store.count_cache_bytes(), track.log.count_allocated_bytes());
+    }
+}
