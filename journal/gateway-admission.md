@@ -34,3 +34,29 @@ gateway stops at half as many. And on a machine with a load average of 45, other
 At 200 viewers the gateway has 1.11 times moq-relay's viewers per core on WebTransport, and 1.25 times on WebSocket (medians).
 The profile is flat: no function has more than 3.1%, the kernel has 17%, and most of the rest is the QUIC and MoQ libraries
 that both use. Twice moq-relay's figure would need another MoQ sender, which I did not try.
+
+## A storm of joins
+
+When 5,000 viewers dialled 2 cores at once, the rule above admitted 398 in 30 s and closed 322: it counted the handshakes of refused viewers as load. These steps each ran once, on a busy machine.
+
+| Change, each on top of the last | Playing after 12 s: WebTransport | WebSocket |
+|---|---|---|
+| A queue before the handshake; the handshake's own polls are not load; capacity follows the cost of present viewers | 1,401 | 2,962, and others were 3 s late |
+| No P-384; a TCP client queues only once it has sent its first message | 1,332 | 2,622 |
+| The first 16 polls of the QUIC and MoQ drivers are not load either; a shorter window for the viewer count; no copies of the HTTP request; AES-128 | 5,000 within 13 s | 5,000 within 13 s |
+
+On a quiet machine all 5,000 then played within 10 s in six of six runs, and 3,129 to 5,000 within 5 s. The earlier viewers' p99 was 600 to 730 ms on WebTransport, and 150 to 190 ms on WebSocket.
+
+I expected P-384 to be the cure, since it was 45% of the profile. It gained nothing by itself, because CPU was not the limit: the gateway used 0.9 of its 2 cores. A QUIC join took 1.9 ms, most of it in the
+connection's driver, and that still counted as the load of the few viewers that were playing, so each seemed expensive. rustls ranks P-384 above X25519 whatever the order, so browsers had also paid a `HelloRetryRequest`.
+Removing it breaks the stock `moq`, so the group is now usable only for a client that lists it first. The generated certificate was P-384 too.
+
+The WebSocket delay had another cause. A client that was late with its `ClientHello` had already had its turn, so thousands of handshakes ran at once.
+
+| Rejected | Reason |
+|---|---|
+| A model of a viewer's cost from its bytes and frames | The gateway does not see those of moq-transport viewers on WebSocket. |
+| Closing viewers whenever the CPU is saturated | A backlog keeps it saturated after enough have left, and a saturated worker may serve everyone. It now closes only the share of bytes that it has failed to deliver. |
+| Refusing before the handshake whenever the gateway is full | Encoders could not be told from viewers. 80 handshakes a second on each worker remain, and the addresses of recent encoders skip the queue. |
+
+A first-time encoder can still wait behind a storm at a full gateway. The queue is per worker, so one that has an expensive encoder refuses viewers while others have room; a retry reaches another.

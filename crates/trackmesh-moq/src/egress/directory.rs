@@ -34,6 +34,8 @@ pub(super) struct Directory {
     /// The retracted broadcasts that the MoQ library has yet to close. Until its task has done so, it would give the
     /// old broadcast to the viewers of a new one with the same name.
     closing_prefixes: HashSet<Prefix>,
+    /// The tracks whose new epoch has caused the retraction of one of those.
+    restarted_tracks: HashSet<Path>,
     /// Each task returns one of `closing_prefixes` when that has closed, and [`RETRACTION_DURATION`] has passed.
     closes: JoinSet<Prefix>,
     retired_hops: RetiredHops,
@@ -49,6 +51,7 @@ impl Directory {
             denied_prefixes: PrefixSet::default(),
             unannounced_prefixes: Vec::new(),
             closing_prefixes: HashSet::new(),
+            restarted_tracks: HashSet::new(),
             closes: JoinSet::new(),
             retired_hops: RetiredHops::default(),
         }
@@ -156,6 +159,7 @@ impl Directory {
     pub(super) async fn wait_for_close(&mut self) -> Option<()> {
         let prefix = self.closes.join_next().await?.ok()?;
         self.closing_prefixes.remove(&prefix);
+        self.restarted_tracks.retain(|track| get_broadcast_prefix(track) != prefix);
         self.unannounced_prefixes.push(prefix);
         Some(())
     }
@@ -194,6 +198,12 @@ impl Directory {
         let prefix = get_broadcast_prefix(track);
         self.withdraw_route(&prefix);
         self.update_broadcast(&prefix, |broadcast| broadcast.bound_epochs.remove(track));
+        self.restarted_tracks.extend(self.closing_prefixes.contains(&prefix).then(|| track.clone()));
+    }
+
+    /// Returns whether a request for `track` is from before its restart, and would continue after the old epoch's groups.
+    pub(super) fn is_restarting(&self, track: &Path) -> bool {
+        self.restarted_tracks.contains(track)
     }
 }
 

@@ -230,6 +230,8 @@ impl Egress {
             && self.directory.get_broadcast(&path).is_none_or(|entry| entry.has_denied_track);
         if self.directory.is_denied(&path) || is_denied_by_relay {
             request.reject(moq_net::Error::Unauthorized);
+        } else if self.directory.is_restarting(&path) {
+            request.reject(moq_net::Error::Dropped);
         } else if !broadcast.is_closed() {
             for encoder in self.directory.find_local_encoders(&path) {
                 // A request that does not fit in the channel times out as not found.
