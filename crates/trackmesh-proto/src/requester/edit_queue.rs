@@ -13,13 +13,15 @@ use crate::path::PathRanges;
 use crate::statistics::Counter;
 use crate::store::{TrackId, TrackStore};
 use crate::wire::{Edit, Resume, TrackMessage};
-use crate::{EditId, Path, Scope, Timestamp};
+use crate::{EditId, Path, PrefixSet, Scope, Timestamp};
 
 /// Bounds the edits that await markers.
 const MAX_SENT_EDITS: usize = 65_536;
 const MAX_FORWARDED_CURSORS: usize = 4096;
 /// This many resume cursors take about 0.5 s at 1 Mbit/s.
 const LARGE_CURSOR_COUNT: usize = 1024;
+/// Bounds the comparison of each later edit with a suspended one.
+const MAX_OVERTAKEN_PREFIXES: usize = 64;
 /// A part of an edit is closed at this size, which leaves capacity for one more prefix and the fields.
 const EDIT_PART_BYTES: usize = MAX_MESSAGE_BYTES - 2 * MAX_PATH_BYTES;
 
@@ -29,13 +31,13 @@ pub(super) struct EditQueue {
     /// The resume cursors of other sessions, which precede the next edit.
     forwarded_cursors: Vec<Resume>,
     outgoing: Option<OutgoingEdit>,
+    /// A large edit that later edits overtake, unless they overlap it.
+    suspended: Option<Box<OutgoingEdit>>,
     /// The paths whose resume cursors an earlier edit in `unsent_edits` has carried.
     resumed_paths: PathRanges,
     /// Edits that await their markers, with the time at which each was sent.
     sent_edits: VecDeque<(Edit, Timestamp)>,
     last_sent_id: EditId,
-    /// The resume cursors that have been written for `outgoing`.
-    cursor_count: usize,
     /// The latest edit that had over [`LARGE_CURSOR_COUNT`] resume cursors.
     large_edit_id: Option<EditId>,
     /// The prefixes of all these edits.
@@ -53,9 +55,29 @@ struct OutgoingEdit {
     resumed_tracks: Vec<TrackId>,
     /// The number of prefixes written, counting `remove` and then `add`.
     written_count: usize,
+    /// The resume cursors that have been written for it.
+    cursor_count: usize,
+    has_required_cursor: bool,
 }
 
 impl OutgoingEdit {
+    /// Returns whether this is a relay's edit with many resume cursors, for which no running reader waits. It must free
+    /// none of the peer's entries, because later edits may need them (E10).
+    fn may_be_overtaken(&self) -> bool {
+        let Edit { scope, remove, add, .. } = &self.edit;
+        self.cursor_count > SLICE_LENGTH
+            && !self.has_required_cursor
+            && self.written_count == 0
+            && scope.get_origin().is_some()
+            && (remove.len()..=MAX_OVERTAKEN_PREFIXES).contains(&add.len())
+    }
+
+    /// Returns whether `other` names some of the same paths, in any scope.
+    fn overlaps(&self, other: &Edit) -> bool {
+        let prefixes = PrefixSet::from_iter(self.edit.remove.iter().chain(&self.edit.add).cloned());
+        other.remove.iter().chain(&other.add).any(|prefix| prefixes.find_overlapping(prefix).is_some())
+    }
+
     /// Returns paths that include those which the next added prefix newly covers. Their cache may be ahead
     /// of the peer's cursor.
     fn take_new_paths(&mut self) -> Option<Vec<Range<Path>>> {
@@ -120,12 +142,29 @@ impl EditQueue {
     pub fn awaits_marker(&self, scope: Scope) -> bool {
         self.unsent_edits.iter().any(|edit| edit.scope == scope)
             || self.outgoing.as_ref().is_some_and(|outgoing| outgoing.edit.scope == scope)
+            || self.suspended.as_ref().is_some_and(|suspended| suspended.edit.scope == scope)
             || self.sent_edits.iter().any(|(edit, _)| edit.scope == scope)
     }
 
     /// Removes the oldest edit that awaits its marker. Returns it with the time at which it was sent.
     pub fn pop_sent(&mut self) -> Option<(Edit, Timestamp)> {
         self.sent_edits.pop_front().inspect(|(edit, _)| self.prefix_count -= edit.count_prefixes())
+    }
+
+    /// Lets new edits go before the rest of a large edit's resume cursors. [`Self::resume_large_edit`] must follow.
+    pub fn suspend_large_edit(&mut self) {
+        if self.suspended.is_none() && self.unsent_edits.is_empty() {
+            self.suspended = self.outgoing.take_if(|outgoing| outgoing.may_be_overtaken()).map(Box::new);
+        }
+    }
+
+    /// Returns whether there is a suspended edit, and no other is unsent. [`Self::write`] then continues it.
+    pub fn resume_large_edit(&mut self) -> bool {
+        let is_resumed = self.suspended.is_some() && self.outgoing.is_none() && self.unsent_edits.is_empty();
+        if is_resumed {
+            self.outgoing = self.suspended.take().map(|suspended| *suspended);
+        }
+        is_resumed
     }
 
     /// `build_cursor` returns the resume cursor of a newly covered track, if it needs one. Returns whether every
@@ -153,9 +192,10 @@ impl EditQueue {
             } else if let Some((id, build_cursor)) = outgoing.resumed_tracks.pop().zip(build_cursor.as_ref())
             {
                 if let Some(cursor) = store.get(id).and_then(|_| build_cursor(id)) {
+                    outgoing.has_required_cursor |= cursor.is_required;
                     write_cursor(context, batch, cursor);
-                    self.cursor_count += 1;
-                    if self.cursor_count > LARGE_CURSOR_COUNT {
+                    outgoing.cursor_count += 1;
+                    if outgoing.cursor_count > LARGE_CURSOR_COUNT {
                         self.large_edit_id = Some(self.last_sent_id + 1);
                     }
                 }
@@ -190,7 +230,7 @@ impl EditQueue {
                 let ((edit, is_last), edit_id) = (outgoing.take_part(), self.last_sent_id + 1);
                 batch.write_message(TrackMessage::Edit { edit_id, is_last, edit });
                 if let Some(outgoing) = self.outgoing.take_if(|_| is_last) {
-                    (self.last_sent_id, self.cursor_count) = (edit_id, 0);
+                    self.last_sent_id = edit_id;
                     self.sent_edits.push_back((outgoing.edit, context.now));
                     context.statistics.increment(Counter::EditsSent);
                 }
@@ -200,9 +240,22 @@ impl EditQueue {
     }
 
     fn prepare_edit(&mut self) -> Option<OutgoingEdit> {
+        let next_edit = self.unsent_edits.front()?;
+        if let Some(suspended) = self.suspended.take_if(|suspended| suspended.overlaps(next_edit)) {
+            return Some(*suspended);
+        }
         let edit = self.unsent_edits.pop_front_if(|_| self.sent_edits.len() < MAX_SENT_EDITS)?;
-        let (searched_count, unvisited_paths, resumed_tracks, written_count) = Default::default();
-        Some(OutgoingEdit { edit, searched_count, unvisited_paths, resumed_tracks, written_count })
+        let (searched_count, unvisited_paths, resumed_tracks, written_count, cursor_count) =
+            Default::default();
+        Some(OutgoingEdit {
+            edit,
+            searched_count,
+            unvisited_paths,
+            resumed_tracks,
+            written_count,
+            cursor_count,
+            has_required_cursor: false,
+        })
     }
 }
 

@@ -315,11 +315,14 @@ impl Requester {
             is_useful.then(|| Resume { path: track.path.clone(), epoch, seq, is_required })
         };
         let build_cursor = (!self.policy.omits_resume_cursors).then_some(build_cursor);
-        while self.edits.write(context, self.slot, store, build_cursor, &list_shared_paths, batch)
-            && let Some(edits) = build_edit(context, self.edits.count_prefixes())
-        {
-            for edit in edits.into_iter().filter(|edit| edit.count_prefixes() > 0) {
-                self.edits.push_edit(edit);
+        self.edits.suspend_large_edit();
+        while self.edits.write(context, self.slot, store, build_cursor, &list_shared_paths, batch) {
+            if let Some(edits) = build_edit(context, self.edits.count_prefixes()) {
+                for edit in edits.into_iter().filter(|edit| edit.count_prefixes() > 0) {
+                    self.edits.push_edit(edit);
+                }
+            } else if !self.edits.resume_large_edit() {
+                break;
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Many listings wait for one upstream, whose markers arrive in slices (E3, E5).
+//! Cold joins beside many others, or beside a large one (E3, E5, D4).
 
 use crate::common::*;
 
@@ -39,4 +39,45 @@ fn marker_examines_only_the_listings_that_it_affects() {
     assert_eq!(metrics.gauges["outbound_routes"], (VIEWER_COUNT * PREFIX_COUNT) as u64);
     // A listing is examined when it starts, and after the upstream's `SYNCED`.
     assert_at_most("visits", metrics.counters["listing_visits"], 2 * (VIEWER_COUNT * PREFIX_COUNT) as u64);
+}
+
+#[test]
+fn small_join_overtakes_the_resume_cursors_of_a_large_one() {
+    const TRACK_COUNT: usize = 10_000;
+    let world = &mut World::new(1);
+    let link =
+        LinkConfig { bytes_per_second: Some(500_000), send_buffer_bytes: 8 << 10, ..LinkConfig::default() };
+    let [origin, edge] = add_chain(world, link);
+    let publisher = world.add_publisher("encoder", &[origin]);
+    let [wide, viewer] = ["wide", "viewer"].map(|name| world.add_subscriber(name, &[edge]));
+    let tracks = [("/league", TRACK_COUNT), ("/cup", 1)]
+        .map(|(prefix, count)| create_idle_tracks(world, publisher, prefix, count));
+    world.update_publisher(publisher, |core, now| {
+        tracks.iter().flatten().for_each(|track| core.write_frame(now, *track, true, &[0]).unwrap())
+    });
+    // The edge keeps the frames for longer than the routes, so each track then needs a resume cursor.
+    for (prefixes, duration) in
+        [(&["/league"][..], seconds(5)), (&[], seconds(7)), (&["/league"], millis(100))]
+    {
+        request_interest(world, wide, prefixes);
+        collect_observations(world, duration);
+    }
+    request_interest(world, viewer, &["/cup"]);
+    let observations = collect_observations(world, millis(100));
+    let is_frame = |event: &trackmesh_proto::Event| matches!(event, trackmesh_proto::Event::Frame(_));
+    assert_eq!(count_events(&observations, viewer, is_frame), 1);
+    assert_at_most(
+        "cursors before the join",
+        world.get_metrics(edge).counters["resume_cursors_sent"],
+        TRACK_COUNT as u64 / 2,
+    );
+
+    // An edit that overlaps the large one must follow it.
+    request_interest(world, wide, &["/league/match-1"]);
+    let observations = collect_observations(world, seconds(5));
+    assert_eq!(observations.iter().find_map(|(_, observation)| get_close_code(observation)), None);
+    let metrics = world.get_metrics(edge);
+    assert_eq!(metrics.counters["resume_cursors_sent"], TRACK_COUNT as u64);
+    assert_eq!((metrics.gauges["outbound_routes"], metrics.counters["duplicate_bytes_received"]), (101, 0));
+    mesh::check_agreement(world).unwrap();
 }
