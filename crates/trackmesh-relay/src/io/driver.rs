@@ -21,10 +21,6 @@ use super::shard::Shard;
 const MAX_WORKERS: usize = 256;
 /// Bounds the share of a round that new sessions take from running ones.
 const OPENS_PER_ROUND: usize = 16;
-/// A viewer takes a silence of 750 ms for a failure. While output waits this long, clients' sessions open slowly, and
-/// that holds back the key exchanges too.
-const MAX_OUTPUT_DELAY: Duration = Duration::from_millis(400);
-const THROTTLED_OPEN_INTERVAL: Duration = Duration::from_millis(4);
 
 type OpenRequest = (Connection, Vec<u8>, SessionOptions, oneshot::Sender<OpenSession>);
 
@@ -86,26 +82,16 @@ impl IoDriver {
     }
 
     fn run(&self, mut thread: ProtocolThread) {
-        let mut last_opened_at = Timestamp::ZERO;
         loop {
-            let (mut scheduler, now) = (self.scheduler.lock(), read_clock());
-            let client_count = match scheduler.measure_output_delay(now) < MAX_OUTPUT_DELAY {
-                true => OPENS_PER_ROUND,
-                false => usize::from(now >= last_opened_at + THROTTLED_OPEN_INTERVAL),
-            };
-            for (requests, count) in self.open_requests.iter().zip([OPENS_PER_ROUND, client_count]) {
-                for request in std::iter::from_fn(|| requests.pop()).take(count) {
-                    open_session(&mut scheduler, request, thread.balancer.select_shard());
-                    last_opened_at = now;
-                }
+            let mut scheduler = self.scheduler.lock();
+            let requests = std::iter::from_fn(|| self.open_requests.iter().find_map(SegQueue::pop));
+            for request in requests.take(OPENS_PER_ROUND) {
+                open_session(&mut scheduler, request, thread.balancer.select_shard());
             }
             let timeout = thread.run_round(&mut scheduler);
             drop(scheduler);
-            thread.poll_sockets(match self.open_requests.iter().all(SegQueue::is_empty) {
-                true => timeout,
-                false if client_count == 0 => timeout.min(THROTTLED_OPEN_INTERVAL),
-                false => Duration::ZERO,
-            });
+            let has_requests = !self.open_requests.iter().all(SegQueue::is_empty);
+            thread.poll_sockets(if has_requests { Duration::ZERO } else { timeout });
         }
     }
 }

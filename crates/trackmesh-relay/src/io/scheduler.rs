@@ -40,8 +40,8 @@ pub(super) struct Scheduler {
 pub(super) struct ShardState {
     /// The commands that have not been passed to the shard.
     pub commands: MessageBatch<Command>,
-    /// The sessions that have output, and since when. An entry is stale unless its session is queued on this shard.
-    output_queue: TurnQueue<(SessionId, Timestamp)>,
+    /// The sessions that have output. An entry is stale unless its session is queued on this shard.
+    output_queue: TurnQueue<SessionId>,
     pub session_count: usize,
     pub is_barrier_pending: bool,
     /// As of the last barrier.
@@ -148,7 +148,7 @@ impl Scheduler {
                 let session = self.sessions.get_mut(&id).expect("an event precedes the session's `Removed`");
                 session.pending_batch_count -= batch_count;
                 session.batch_bytes = next_batch_bytes;
-                session.schedule_output(now, id, &mut self.shards);
+                session.schedule_output(id, &mut self.shards);
             }
             Event::Failed(id, error) => {
                 self.core.close_session(
@@ -158,7 +158,7 @@ impl Scheduler {
                 );
                 self.collect_core_events(now);
             }
-            Event::Removed(id, socket) => self.handle_removed(now, id, socket),
+            Event::Removed(id, socket) => self.handle_removed(id, socket),
             Event::BarrierPassed { busy_duration } => {
                 (self.shards[shard].is_barrier_pending, self.shards[shard].busy_duration) =
                     (false, busy_duration);
@@ -172,18 +172,12 @@ impl Scheduler {
         let session = self.sessions.get_mut(&id).expect("an event precedes the session's `Removed`");
         session.cost.add_transfer(now, input.len());
         if session.is_queued && !session.is_link {
-            self.shards[session.shard].output_queue.push((id, now), Priority::Reply);
+            self.shards[session.shard].output_queue.push(id, Priority::Reply);
         }
         if !self.core.has_input_capacity(id) && !replace(&mut session.is_input_paused, true) {
             session.send_command(Command::SetInputPaused(id, true), &mut self.shards);
             self.paused_sessions.push_back(id);
         }
-    }
-
-    /// Returns how long the oldest output has waited for its turn.
-    pub fn measure_output_delay(&self, now: Timestamp) -> Duration {
-        let queue_times = self.shards.iter().filter_map(|shard| Some(shard.output_queue.get_oldest()?.1));
-        now.duration_since(queue_times.min().unwrap_or(now))
     }
 
     pub fn has_paused_sessions(&self) -> bool {
@@ -206,7 +200,7 @@ impl Scheduler {
     pub fn write_batch(&mut self, now: Timestamp, shard: usize) -> bool {
         let state = &mut self.shards[shard];
         let (id, session) = loop {
-            let Some((id, _)) = state.has_output().then(|| state.output_queue.pop()).flatten() else {
+            let Some(id) = state.has_output().then(|| state.output_queue.pop()).flatten() else {
                 return false;
             };
             match self.sessions.get_mut(&id) {
@@ -228,7 +222,7 @@ impl Scheduler {
             state.commands.referenced_bytes += runs.count_bytes();
             state.commands.push(Command::Write(id, runs));
         }
-        session.schedule_output(now, id, &mut self.shards);
+        session.schedule_output(id, &mut self.shards);
         self.collect_core_events(now);
         true
     }
@@ -260,7 +254,7 @@ impl Scheduler {
     }
 
     /// Passes the socket to its next shard, or to the main thread if the session has closed.
-    fn handle_removed(&mut self, now: Timestamp, id: SessionId, mut socket: Socket) {
+    fn handle_removed(&mut self, id: SessionId, mut socket: Socket) {
         let session = self.sessions.get_mut(&id).expect("a socket is removed once for each `Insert`");
         if let Some(close) = session.observer.close.take() {
             self.shards[session.shard].session_count -= 1;
@@ -271,7 +265,7 @@ impl Scheduler {
         (session.is_removing, socket.is_link, socket.is_input_paused) =
             (false, session.is_link, session.is_input_paused);
         session.send_command(Command::Insert(id, socket), &mut self.shards);
-        session.schedule_output(now, id, &mut self.shards);
+        session.schedule_output(id, &mut self.shards);
     }
 
     /// Call it after each other call of the state machine that takes `&mut self`.
@@ -279,7 +273,7 @@ impl Scheduler {
         while let Some(id) = self.core.poll_writable(now) {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.has_output = true;
-                session.schedule_output(now, id, &mut self.shards);
+                session.schedule_output(id, &mut self.shards);
             }
         }
         while let Some(event) = self.core.poll_session_event() {
@@ -338,7 +332,7 @@ impl Session {
 
     /// Output is built only when the socket has accepted the previous batch, so that nothing queues ahead of a
     /// marker. A fast link has two batches, so that its worker need not wait for this thread.
-    fn schedule_output(&mut self, now: Timestamp, id: SessionId, shards: &mut [ShardState]) {
+    fn schedule_output(&mut self, id: SessionId, shards: &mut [ShardState]) {
         let max_pending_count = match self.batch_bytes > MAX_BATCH_BYTES && self.shard > 0 {
             true if self.is_link && shards[self.shard].favours_output => MAX_FAVOURED_BATCH_COUNT,
             true => 2,
@@ -346,7 +340,7 @@ impl Session {
         };
         let is_ready = self.has_output && !self.is_removing && self.pending_batch_count < max_pending_count;
         if is_ready && !replace(&mut self.is_queued, true) {
-            shards[self.shard].output_queue.push((id, now), Priority::new(self.is_link, self.has_backlog));
+            shards[self.shard].output_queue.push(id, Priority::new(self.is_link, self.has_backlog));
         }
     }
 }

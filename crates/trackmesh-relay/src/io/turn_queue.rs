@@ -52,10 +52,6 @@ impl<T> TurnQueue<T> {
         self.queues.iter().map(VecDeque::len).sum()
     }
 
-    pub fn get_oldest(&self) -> Option<&T> {
-        self.queues.iter().filter_map(VecDeque::front).min_by_key(|(index, _)| *index).map(|(_, task)| task)
-    }
-
     pub fn push(&mut self, task: T, priority: Priority) {
         self.queues[priority as usize].push_back((self.push_count, task));
         self.push_count += 1;
