@@ -38,6 +38,8 @@ const RAMP_UP_BYTES: u64 = 1 << 20;
 const RAMP_UP_RTT_RATIO: f64 = 1.5;
 /// Reno fills the buffer of a saturated link, which delays markers. BBR drains a queue above this.
 const MAX_RENO_QUEUE_DELAY: Duration = Duration::from_millis(300);
+/// A shorter backlog is a burst. A larger send buffer would only let BBR's start-up phase overflow the path's queue.
+const MIN_BUFFER_BACKLOG_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 enum Algorithm {
@@ -53,6 +55,8 @@ pub struct BbrSupervisor {
     saturation: SaturationDetector,
     lossy_path: LossyPathDetector,
     receive_meter: ReceiveMeter,
+    /// Since when the socket has not accepted all output.
+    backlog_start: Option<Instant>,
 }
 
 impl BbrSupervisor {
@@ -66,12 +70,14 @@ impl BbrSupervisor {
             saturation: SaturationDetector::default(),
             lossy_path: LossyPathDetector::default(),
             receive_meter: ReceiveMeter::default(),
+            backlog_start: None,
         }
     }
 
     /// Call it only when the socket has accepted all output, so that a saturated link still probes.
     pub fn handle_drained<'a>(&mut self, socket: impl Into<SockRef<'a>>) {
         self.saturation.handle_drained();
+        self.backlog_start = None;
         if self.algorithm.is_some() && Instant::now() >= self.next_restart_at {
             let (now, socket) = (Instant::now(), &socket.into());
             if self.algorithm == Some(Algorithm::Bbr)
@@ -90,7 +96,9 @@ impl BbrSupervisor {
         let Some(Ok(info)) = self.saturation.is_sample_due(now).then(|| TcpInfo::read(socket)) else {
             return;
         };
-        Buffer::Send.enlarge_if_full(socket, info, info.unacknowledged_bytes);
+        if now >= *self.backlog_start.get_or_insert(now) + MIN_BUFFER_BACKLOG_DURATION {
+            Buffer::Send.enlarge_if_full(socket, info, info.unacknowledged_bytes);
+        }
         if let Some(is_saturated) =
             self.saturation.add_sample(now, info).or(is_ramping_up(info).then_some(false))
             && let Some(current) = self.algorithm
