@@ -27,7 +27,11 @@ impl Origin {
         let publisher = world.add_publisher("publisher", &[origin]);
         let link = LinkConfig { bytes_per_second: Some(1 << 20), ..LinkConfig::default() };
         let subscriber = add_linked_subscriber(world, origin, link, None);
+        // An `OVERLOAD` visits the oldest tracks, and a close removes the cursors of these last.
+        create_idle_tracks(world, publisher, "/zone", 100);
+        world.run_for(seconds(1));
         let tracks = create_idle_tracks(world, publisher, "/league", TRACK_COUNT);
+        world.run_for(seconds(1));
         request_interest(world, subscriber, &["/"]);
         world.run_for(seconds(5));
         let neighbour = add_raw_peer(world, origin, encode_hello(PeerKind::Relay));
@@ -46,15 +50,16 @@ impl Origin {
         Self { publisher, subscriber, neighbour, scope, tracks }
     }
 
-    /// Crashes `node`, while the neighbour sends the query of `body` ten times in each millisecond.
+    /// Crashes `node`, while the neighbour sends the query of `body` 100 times in each millisecond.
     fn crash_during_queries(&self, world: &mut World, node: NodeId, body: QueryBody) {
         world.crash_node(node);
         let query = Query { query_id: 1, scope: self.scope, return_path: Vec::new(), body };
         let query = encode_message(Message::Session(SessionMessage::Query(query.into())));
         for _ in 0..2_000 {
             world.update_raw_peer(self.neighbour, |peer, _| peer.output.extend(&query));
-            world.run_for(Duration::from_micros(100));
+            world.run_for(Duration::from_micros(10));
         }
+        world.run_for(millis(200));
     }
 }
 
