@@ -98,3 +98,25 @@ fn relay_that_is_short_of_cpu_counts_the_upstream_lag_toward_max_lag() {
         Ok(())
     });
 }
+
+/// The edge has no traffic, and a second hub that is idle.
+#[test]
+fn edge_behind_a_saturated_hub_reports_that_to_its_clients_before_it_lags() {
+    use trackmesh_proto::wire::{Message, SessionMessage};
+
+    run_cases([false, true], |simulation, &is_short_of_cpu| {
+        let mesh = ParallelPaths::start(simulation, &[10, 12], build_link(1, BUFFER_SIZES[0]), "/league")?;
+        simulation.publish_track(mesh.publisher, "/cup/camera", TrackPattern::VIDEO);
+        simulation.run_for(seconds(1))?;
+        let world = &mut simulation.world;
+        let client = add_raw_peer(world, mesh.edge, encode_hello(trackmesh_proto::PeerKind::Subscriber));
+        set_cpu_shortage(world, mesh.hubs[0], is_short_of_cpu);
+        world.run_for(seconds(1));
+        let mut input = &world.get_raw_peer(client).input[..];
+        let has_report = std::iter::from_fn(|| world::take_message(&mut input)).any(|message| {
+            matches!(message, Message::Session(SessionMessage::Health(health)) if health.shortage_distance == 1)
+        });
+        ensure!(has_report == is_short_of_cpu, "`has_report` is {has_report}");
+        Ok(())
+    });
+}
