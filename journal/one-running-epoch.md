@@ -27,6 +27,7 @@ The guess that the rule would cure all of them was thus wrong for two.
 
 ## What it changed in the tests
 
-The simulator's history applies the same rule, so seeds that start a path twice now have other traffic. `large_unpark` gives each of its 80 epochs of a path its own source.
+The simulator's history applies the same rule, so seeds that start a path twice now have other traffic. `large_unpark` gives each of its 80 epochs of a path its own source, and so do the tests of `epoch_counts` that need
+running epochs. Its allocation test keeps one source with up to 1,024 epochs, which now end in turn, and adds 200 sources. With 1,024 *sources* of one path, each costs 143 KB of allocations against 64 KB with 16, which is not fixed.
 On commit 55bcfd45 with this rule, the saved scenario `needless-gap-727429` had a needless gap on an unrelated track: a subscriber kept a share on a relay that sent 3 kB/s for 13 s, beside another relay that was recovering.
 It passes with the pulled records of the following commits, which only change its schedule. That scenario had flipped before ([620](bug-620-failing-seeds.md)); its cause is in the client's splits, and is not fixed.

@@ -14,8 +14,9 @@ struct Mesh {
     tracks: Vec<(NodeId, TrackHandle)>,
 }
 
-/// Starts `epoch_count` idle epochs of each path at each origin, 1 ms apart.
-fn start_epochs(origin_count: usize, path_count: usize, epoch_count: usize) -> Mesh {
+/// Starts `epoch_count` idle epochs of each path at each origin, 1 ms apart. If `is_concurrent`, each has its own
+/// source, so that all run. Otherwise each ends the previous one.
+fn start_epochs(origin_count: usize, path_count: usize, epoch_count: usize, is_concurrent: bool) -> Mesh {
     let mut world = World::new(1);
     let edge = world.add_relay("edge");
     let publishers = Vec::from_iter((0..origin_count).map(|index| {
@@ -34,7 +35,12 @@ fn start_epochs(origin_count: usize, path_count: usize, epoch_count: usize) -> M
     let mut tracks = Vec::new();
     for _ in 0..epoch_count {
         for publisher in &publishers {
-            let handles = create_idle_tracks(&mut world, *publisher, "/league", path_count);
+            let handles = world.update_publisher(*publisher, |core, now| {
+                let source = is_concurrent.then(|| core.create_source(now, DEFAULT_PRIORITY));
+                let options = TrackOptions::default().with_source(source);
+                let paths = (0..path_count).map(|index| parse_path(&format_track_path("/league", index)));
+                Vec::from_iter(paths.map(|path| core.create_track_with(now, path, options).unwrap()))
+            });
             tracks.extend(handles.into_iter().map(|track| (*publisher, track)));
         }
         world.run_for(millis(1));
@@ -43,10 +49,17 @@ fn start_epochs(origin_count: usize, path_count: usize, epoch_count: usize) -> M
 }
 
 /// A scan of a path collects its epochs, so the allocated bytes count the visits.
-fn count_bytes_per_epoch(origin_count: usize, path_count: usize, epoch_count: usize) -> u64 {
+fn count_bytes_per_epoch(
+    origin_count: usize,
+    path_count: usize,
+    epoch_count: usize,
+    is_concurrent: bool,
+) -> u64 {
     let allocations = allocation_counter::measure(|| {
-        let Mesh { mut world, watcher, tracks, .. } = start_epochs(origin_count, path_count, epoch_count);
-        for chunk in tracks.chunks(origin_count * path_count) {
+        let Mesh { mut world, watcher, tracks, .. } =
+            start_epochs(origin_count, path_count, epoch_count, is_concurrent);
+        let ended_count = if is_concurrent { 0 } else { epoch_count - 1 };
+        for chunk in tracks.chunks(origin_count * path_count).skip(ended_count) {
             for (publisher, track) in chunk {
                 world.update_publisher(*publisher, |core, now| core.end_track(now, *track)).unwrap();
             }
@@ -54,7 +67,14 @@ fn count_bytes_per_epoch(origin_count: usize, path_count: usize, epoch_count: us
         }
         let observations = collect_observations(&mut world, seconds(35));
         assert_eq!(observations.iter().find_map(|(_, observation)| get_close_code(observation)), None);
-        assert_eq!(observations.iter().filter(|(node, _)| *node == watcher).count(), 2 * path_count);
+        // A path can leave the listing between the end of one epoch and the start of the next.
+        let max_listing_count = path_count * if is_concurrent { 1 } else { epoch_count };
+        let event_count = observations.iter().filter(|(node, _)| *node == watcher).count();
+        assert_eq!(event_count % 2, 0, "a path is still listed");
+        assert!(
+            (path_count..=max_listing_count).contains(&(event_count / 2)),
+            "{event_count} listing events"
+        );
         assert!(
             world.iter_nodes().all(|node| node == watcher || world.get_metrics(node).gauges["tracks"] == 0)
         );
@@ -64,10 +84,16 @@ fn count_bytes_per_epoch(origin_count: usize, path_count: usize, epoch_count: us
 
 #[test]
 fn allocations_are_linear_in_the_epochs_of_a_path() {
-    for (origin_count, path_count, epoch_count) in [(1, 1, 200), (1, 1, 1_024), (4, 1, 1_024), (1, 100, 200)]
-    {
-        let [few, many] =
-            [16, epoch_count].map(|count| count_bytes_per_epoch(origin_count, path_count, count));
+    let cases = [
+        (1, 1, 200, true),
+        (1, 1, 200, false),
+        (1, 1, 1_024, false),
+        (4, 1, 1_024, false),
+        (1, 100, 200, false),
+    ];
+    for (origin_count, path_count, epoch_count, is_concurrent) in cases {
+        let [few, many] = [16, epoch_count]
+            .map(|count| count_bytes_per_epoch(origin_count, path_count, count, is_concurrent));
         assert_at_most("allocated bytes per epoch", many, few * 3 / 2);
     }
 }
@@ -75,7 +101,7 @@ fn allocations_are_linear_in_the_epochs_of_a_path() {
 #[test]
 fn settled_epochs_need_no_timer() {
     let [one, many] = [1, 200].map(|epoch_count| {
-        let Mesh { mut world, subscriber, .. } = start_epochs(1, 1, epoch_count);
+        let Mesh { mut world, subscriber, .. } = start_epochs(1, 1, epoch_count, true);
         world.run_for(seconds(6));
         let mut deadlines = std::collections::BTreeSet::new();
         for _ in 0..2_000 {
@@ -89,7 +115,7 @@ fn settled_epochs_need_no_timer() {
 
 #[test]
 fn newest_epoch_of_the_active_source_is_selected_among_silent_ones() {
-    let Mesh { mut world, subscriber, tracks, .. } = start_epochs(3, 1, 67);
+    let Mesh { mut world, subscriber, tracks, .. } = start_epochs(3, 1, 67, true);
     collect_observations(&mut world, seconds(6));
     for (publisher, track) in [tracks[199], tracks[198], tracks[200]] {
         for _ in 0..30 {
