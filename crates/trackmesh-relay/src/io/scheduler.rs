@@ -23,6 +23,8 @@ use super::{ClosedSession, EstablishedSession, OpenSession};
 
 /// Bounds how long a move keeps a shard from its other sessions: about 2 µs for each.
 const MAX_SESSIONS_PER_MOVE: usize = 1024;
+/// A move costs a session its position in the queues, so one that kept moving under overload would never be served.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(2);
 /// With two batches, one link gets half of what many saturated inputs do (`journal/cache-collapse.md`).
 const MAX_FAVOURED_BATCH_COUNT: u8 = 12;
 
@@ -66,6 +68,8 @@ struct Session {
     shard: usize,
     /// Whether [`Event::Removed`] is awaited. No command is sent meanwhile.
     is_removing: bool,
+    /// Until then, it moves only if all sessions of its shard do.
+    next_move_at: Timestamp,
     is_link: bool,
     is_input_paused: bool,
     has_output: bool,
@@ -119,6 +123,7 @@ impl Scheduler {
         let session = Session {
             shard,
             is_removing: false,
+            next_move_at: Timestamp::ZERO,
             is_link,
             is_input_paused: false,
             has_output: false,
@@ -241,11 +246,12 @@ impl Scheduler {
         for (id, session) in self.sessions.iter_mut().filter(|(_, session)| is_movable(session)) {
             if let cost = session.cost.get_cost(now)
                 && moved_cost + cost <= max_cost
+                && (fraction >= 1.0 || now >= session.next_move_at)
                 && moved_count < MAX_SESSIONS_PER_MOVE
             {
                 (moved_cost, moved_count) = (moved_cost + cost, moved_count + 1);
                 session.start_removal(*id, &mut self.shards);
-                session.shard = target;
+                (session.shard, session.next_move_at) = (target, now + MIN_MOVE_INTERVAL);
             }
         }
         self.shards[source].session_count -= moved_count;
@@ -266,6 +272,9 @@ impl Scheduler {
             (false, session.is_link, session.is_input_paused);
         session.send_command(Command::Insert(id, socket), &mut self.shards);
         session.schedule_output(id, &mut self.shards);
+        if session.is_queued {
+            self.shards[session.shard].output_queue.push(id, Priority::Reply);
+        }
     }
 
     /// Call it after each other call of the state machine that takes `&mut self`.

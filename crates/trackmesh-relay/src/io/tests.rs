@@ -136,3 +136,24 @@ fn close_during_a_move_is_reported_when_the_socket_returns() {
     });
     assert!(relay.scheduler.shards.iter().all(|shard| shard.session_count == 0));
 }
+
+#[test]
+fn opposite_moves_do_not_select_the_same_sessions() {
+    let mut relay = TestRelay::start();
+    let address = relay.listener.local_addr().unwrap();
+    let _peers = Vec::from_iter((0..40).map(|_| std::net::TcpStream::connect(address).unwrap()));
+    while relay.sessions.len() < 40 {
+        relay.accept_connections();
+    }
+    let (now, scheduler) = (read_clock(), &mut relay.scheduler);
+    let mut shard = relay.thread.shard;
+
+    let moved_fractions = [(0, 1, 1.0), (1, 0, 0.99)].map(|(source, target, fraction)| {
+        let moved_fraction = scheduler.move_sessions(now, Move { source, target, fraction });
+        shard.execute_commands(&mut scheduler.shards[0].commands);
+        shard.events.drain(|event, payload| scheduler.handle_event(now, 0, event, payload));
+        moved_fraction
+    });
+
+    assert_eq!(moved_fractions, [1.0, 0.5]);
+}
