@@ -41,6 +41,31 @@ and `flush_interval = "40ms"`. The figure is the subscriber threads' CPU time fo
 | A scheduler that runs the woken task next (tokio's LIFO slot) | 6.80, 6.35 µs. The allocator's share fell from 8.1 to 2.9%. |
 | No arena for a short batch, before that scheduler | 8.11, 8.30 µs. The 2.3% that `Bytes` saved went to the allocator, whose thread cache then overflowed. |
 | Huge pages for the heap, by `GLIBC_TUNABLES` | 8.52, 8.05 µs; 7.01, 6.34 µs |
+| Huge pages as built, by conversion in the background. The relays' code also differed. | 5.81, 5.28 µs |
+
+### The cup final
+
+The whole trace with a hub's crash, on the quiet machine, with the relays' new flush budget and heartbeats just before they reached the main branch. Each row is one run, and the two versions alternated.
+*Tuned* adds the LIFO slot, no arena for a short batch, huge pages, and one subscriber thread for each 1,000 viewers in place of 16 in all. Times are in ms.
+
+| Viewers | Replayer | Violations | Worst second | Cached p99 | Cold excess p99 | Delivery p99 | Replayer and relay CPU, s |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| T17 | | 0 | 300 | 30 | 50 | 225 | |
+| 20,000 | Untuned; 1 to 5% stolen | 0 | 426 | 328 | 270 | 295 | 524, 428 |
+| | Tuned; 1 to 2% stolen | 0 | 287 | 76 | 70 | 180 | 484, 409 |
+| 30,000 | Untuned | 0 | 1,475 | 1,081 | 836 | 672 | 544, 525 |
+| | Tuned | 0 | 369 | 262 | 217 | 242 | 635, 478 |
+| 40,000 | Untuned | 63 | 2,032 | 1,573 | 1,606 | 967 | 594, 571 |
+| | Tuned | 0 | 623 | 483 | 393 | 426 | 688, 512 |
+
+**40,000 viewers get every frame, and T17's times are missed at every size.** At the first goal with 40,000, the machine was 99% busy: 16.8 cores in replayers, 13.2 in edges and 0.8 in hubs, of which 13.9 were in the kernel.
+An edge's busiest thread ran for 43% of the time and waited for a core for 55%. The slowest 1% of joins spent 465 of their 547 ms before the marker.
+The untuned replayer uses less CPU from 30,000 only because its threads are the limit, and read larger batches later.
+
+There were about a million TCP segments a second at every size. If half are ACKs, a write costs the relay about 25 µs and the client about 30 µs on that machine when it is full.
+Twice the viewers added only 3 cores to the replayer, so frames are a small part. Fewer writes at 20,000 viewers, where delivery has 45 ms to spare, were not tried.
+
+### Memory
 
 A host that replays one edge of a million-viewer trace peaked at 1.2 GiB, with its 5,000 viewers connected and no frames, because the other hosts were absent. Frames add about 50 KB for each viewer:
 the open groups of current and recent tracks. Reading that trace takes 417 MiB in place of 867: equal interest sets are shared, and clients are no longer buffered as records.
