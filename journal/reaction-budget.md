@@ -105,6 +105,7 @@ With those, 124,000 of the 147,000 cursors of a real crash and return were used.
 A one-core hub with 16 edges was offered 38 Gbit/s for 10 s. It read late and wrote late: its origin's queue reached 5 s and its own 9 s, because each hop allowed a whole `max_lag`.
 Frames arrived 14 s late, and delay was normal 14 and 16 s after the surge in two runs.
 
-A relay that is short of CPU now counts the `queue_delay` with which a group arrived, once its own wait is a quarter of `max_lag`. Delivery p99 then peaked at 9.3 s, the gaps came as the lag reached 9 s, and delay was normal after 8 s.
-That is one run, whose hub also had a later I/O layer and sent 12 Gbit/s in place of 8 to 10. The simulator shows the rule alone: at most 12 s of lag in place of 14.
+A relay that is short of CPU now counts the `queue_delay` with which a group arrived, once its own wait is a quarter of `max_lag`. In three runs, delay was then normal after 8, 12 and 8 s, against T16's 10, and the gaps came as the lag reached 9 s.
+That build also had a later I/O layer. The run that missed sent 9.9 Gbit/s, as the earlier ones did, and needed a second skip; the others sent 10 to 14. A skip keeps 4.5 s of backlog, so the recovery depends on when the last one falls.
+At about 1.6 times the capacity, every frame arrived, and delay was normal after 10 s. The simulator shows the rule alone: at most 12 s of lag in place of 14.
 Counting the upstream lag everywhere was rejected on paper: the backlog after a break has seconds of it, and must not be skipped on a path that drains it.
