@@ -2,11 +2,35 @@
 
 ## Problem
 
-On a match night most links carry two or three small frames in 4 ms, so writes and wake-ups are most
-of a relay's CPU time. Waiting saves writes and delays every frame on every hop. Joins, markers and
-repairs never wait, so the choice should not touch black-screen time until the CPU runs out.
+Writes and wake-ups are most of a relay's CPU time: an edge spent 13 to 15 µs on a frame, and nearly each had its own write. Waiting saves writes, and delays every
+frame on every hop. The earlier policy, a timer of 4 ms, missed both ways: delivery p99 at light load was 4 to 8 ms above the peers' (T11), and a dense edge wrote as often as its core allowed.
 
-## Options
+## Decision
+
+A token bucket of writes, and a queue with a deadline for the rest (`docs/architecture.md` has the values).
+
+- **Tokens come from time and from bytes.** T11's loads have more frames than a match night's edge, so no fixed rate serves both. They differ in that they fill a packet
+  in 1 to 3 ms, where a viewer takes 25 ms or more. Earning a write with each 1,400 bytes bounds the cost of a byte.
+- **Load shrinks the budget.** It is the higher of two signals: an integrator on the thread's runnable share, and the host's utilization from `/proc/uptime`.
+  The second is for many light relays on one machine, none of which is busy itself.
+- **The last hop waits longest.** Links get the tokens first, and wait at most 16 ms.
+- **Group starts wait 4 ms** on links, and for a subscriber that has just edited. Without the latter, cached joins had a p99 of 42 to 59 ms.
+- **Waiting subscribers are drained at their number divided by the delay.** One frame reaches thousands at once, and a deadline alone would write them in one burst, ahead of joins.
+
+`match-night --relays 200 --tracks 30000 --duration 6s --seed 3` on a quiet 32-core machine, one run each, with a prototype whose links waited up to 24 ms under load:
+
+| Policy | Relay CPU, s | With the clients | Delivery p99, ms | Black screen p99, ms |
+|---|--:|--:|--:|--:|
+| The 4 ms timer | 93 | 147 | 30 | 23 |
+| The whole budget | 109 | 158 | 11 | 13 |
+| The least budget | 49 | 81 | 127 | 12 |
+| The same, with 40 ms on links and 8 ms for group starts | 47 | 79 | 164 | 14 |
+| Load from the scheduling delay, above 100 µs | 103 | 151 | 55 | 16 |
+
+**The scheduling delay was a wrong guess** for the host's load. Its median was 28 to 71 µs for a wake-up on an idle machine, and 71 to 89 µs on one that was 60% busy.
+The first prototype had only a rate, adjusted between 25 and 50,000 writes a second. One slow sample took it to the bottom, from where it needed seconds to recover.
+
+## The earlier policy: a timer
 
 `match-night --relays 200 --tracks 30000 --duration 8s` on 32 otherwise idle cores, three seeds. The
 first seed's host was contended.
@@ -25,7 +49,7 @@ With four times the viewers, which saturates the machine:
 | Fixed 4 ms | 20.5, 13.8, 7.7 | 287, 135, 55 |
 | Growing | 16.9, 10.8, 7.8 | 385, 88, 63 |
 
-## Decision
+### Why 4 ms
 
 4 ms, because delivery over one relay must stay within 5 ms of the peers'. An operator who can spend
 60 ms of latency saves 45% of the CPU with `flush_interval = "16ms"`.
@@ -36,7 +60,7 @@ moves a starved one toward the cheaper rows of the first table.
 
 The p99 of about 45 ms was the same under every policy, so it is not caused by flushing.
 
-## Many sessions
+### Many sessions
 
 At 4 ms a 400-neighbour hub writes 100,000 times a second, in bursts of 400. On the hosts of the large runs,
 a bare sender at that rate raised the host's ping time from 2 ms to 107 ms; at 20,000 writes a second it was
@@ -46,14 +70,14 @@ A flush now serves 100 sessions, or as many as it takes to serve all within 16 m
 not measured. Nagle's algorithm would adapt to the path with no constant, and was not built: it holds a
 small write for a whole round trip between regions.
 
-## The timer's phase
+### The timer's phase
 
 Restarting the timer from the time of each flush let a heartbeat shift its phase, so a batch that had
 waited at the publisher waited a whole interval again. Counting from the old deadline cut delivery p99
 on loads A, B and C from 12.6, 13.0 and 11.8 ms to 8.8, 8.3 and 8.1 ms (busy machine, the better of
 two rounds), at the same CPU cost.
 
-## Small writes
+### Small writes
 
 With 20 hubs for each edge, the mean write of a hub was 1.7 KB and most were far smaller. On 1,000 hosts an
 8 ms interval halved the tail of cold joins, but as a default it would miss the delivery target beside the peers.

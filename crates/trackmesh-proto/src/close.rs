@@ -1,5 +1,7 @@
 //! Why a session closed: one enumeration for the wire, logs, metrics and the admin API.
 
+use std::time::Duration;
+
 use crate::EditError;
 use crate::wire::WireError;
 
@@ -65,6 +67,8 @@ pub enum CloseCode {
     TooManyEpochs = 27,
     /// The peer sent a code that this version does not know.
     Unknown = 28,
+    /// The relay has no CPU time for a further subscriber (L9). The client uses another, and redials later.
+    Overloaded = 29,
 }
 
 impl CloseCode {
@@ -99,11 +103,13 @@ impl CloseCode {
 pub struct CloseReason {
     pub code: CloseCode,
     pub detail: String,
+    /// How long the client waits before it dials the relay again, unless it loses its other session.
+    pub retry_after: Option<Duration>,
 }
 
 impl CloseReason {
     pub fn new(code: CloseCode, detail: impl Into<String>) -> Self {
-        Self { code, detail: detail.into() }
+        Self { code, detail: detail.into(), retry_after: None }
     }
 
     #[cold]

@@ -18,8 +18,7 @@ pub struct Timers {
     pub retention: Duration,
     /// How long a cache keeps records for rewinds, if that is longer than `retention` (D10).
     pub cache_duration: Duration,
-    /// How long records of running tracks may wait, so that they share a write. It grows up to
-    /// tenfold while the process is short of CPU. A publisher waits half as long.
+    /// The shortest time between two flushes of running tracks' records, at any load. A publisher waits half as long.
     pub flush_interval: Duration,
     /// The longest time between two reports of bytes read (L1).
     pub heartbeat_interval: Duration,
@@ -43,7 +42,7 @@ impl Default for Timers {
         Self {
             retention: Duration::from_secs(10),
             cache_duration: Duration::ZERO,
-            flush_interval: Duration::from_millis(4),
+            flush_interval: Duration::from_micros(500),
             heartbeat_interval: Duration::from_millis(250),
             unusable_timeout: Duration::from_millis(750),
             close_timeout: Duration::from_secs(2),
@@ -74,6 +73,8 @@ pub struct Limits {
     pub cache_bytes: usize,
     /// The largest open group that a new subscriber can join (D1).
     pub max_group_bytes: usize,
+    /// The output above which a relay admits no new subscriber, although it has the CPU time (L9).
+    pub max_output_bytes_per_second: usize,
 }
 
 impl Default for Limits {
@@ -86,6 +87,7 @@ impl Default for Limits {
             max_relay_entries: 4_000_000,
             cache_bytes: 1 << 30,
             max_group_bytes: 64 << 20,
+            max_output_bytes_per_second: usize::MAX,
         }
     }
 }
@@ -181,6 +183,11 @@ impl Timers {
     /// Returns the part of that time which is due to a path's `round_trip`.
     pub(crate) fn estimate_recovery_time(&self, round_trip: Duration) -> Duration {
         round_trip.saturating_mul(RECOVERY_ROUND_TRIPS).min(self.get_max_recovery_time())
+    }
+
+    /// Bounds how long the records of running tracks wait for a shared write.
+    pub(crate) fn get_max_flush_delay(&self) -> Duration {
+        (self.heartbeat_interval / 4).max(self.flush_interval)
     }
 
     /// Returns how long a route stays pending after a change of upstream (E7).

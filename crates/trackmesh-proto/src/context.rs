@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
+use crate::flush::FlushQueue;
 use crate::local_health::LocalHealth;
 use crate::outbox::Outbox;
 use crate::reaction_budget::ReactionBudget;
@@ -33,16 +34,15 @@ pub(crate) struct Context {
     garbage: Vec<Box<dyn Iterator<Item = ()> + Send + Sync>>,
     /// The sessions with output that is due now.
     pub urgent: SlotQueue,
-    /// The sessions with output that waits for the flush timer.
-    pub deferred: SlotQueue,
+    /// The sessions with output that may wait, so that it shares a write.
+    pub deferred: FlushQueue,
     /// None is empty.
     outboxes: BTreeMap<Slot, Outbox>,
 }
 
 impl Context {
     pub fn new(now: Timestamp, timers: Timers, limits: Limits) -> Self {
-        let (statistics, timer_table, budget, local_health, garbage, urgent, deferred, outboxes) =
-            Default::default();
+        let (statistics, timer_table, budget, local_health, garbage, urgent, outboxes) = Default::default();
         Self {
             now,
             timers,
@@ -56,7 +56,7 @@ impl Context {
             input_resumed_at: Timestamp::ZERO,
             garbage,
             urgent,
-            deferred,
+            deferred: FlushQueue::new(now),
             outboxes,
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Timestamp;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A thread that is runnable for a greater share of a sample has no capacity for a backlog.
 const MAX_RUNNABLE_RATIO: f64 = 0.8;
 /// A smaller share of a sample in the run queue is wake-up latency, which can exceed an idle thread's run time.
@@ -19,6 +19,21 @@ pub struct ThreadTimes {
     pub run_time: Duration,
     /// The time in which it was runnable without a core, throttling by a cgroup included.
     pub wait_time: Duration,
+    /// The time for which the mean core of the host has been idle, if that is known.
+    pub host_idle_time: Option<Duration>,
+}
+
+/// One sample of a thread, for [`crate::Endpoint::set_cpu_load`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CpuLoad {
+    /// The end of the sample.
+    pub sampled_at: Timestamp,
+    /// The share of the sample in which the thread ran.
+    pub run_ratio: f32,
+    /// The share in which it was runnable without a core.
+    pub wait_ratio: f32,
+    /// The share in which the mean core of the host was not idle, or 0 if that is unknown.
+    pub host_busy_ratio: f32,
 }
 
 /// Computes the argument of [`crate::Endpoint::set_cpu_shortage`] for one thread.
@@ -28,6 +43,7 @@ pub struct CpuMonitor {
     /// The result of the last sample.
     is_short_of_cpu: bool,
     is_saturated: bool,
+    load: CpuLoad,
 }
 
 impl CpuMonitor {
@@ -44,11 +60,24 @@ impl CpuMonitor {
                 let to_ratio = |duration: Duration| duration.div_duration_f64(now.duration_since(start));
                 let run_ratio = to_ratio(times.run_time.saturating_sub(previous.run_time));
                 let wait_ratio = to_ratio(times.wait_time.saturating_sub(previous.wait_time));
+                let idle_times = times.host_idle_time.zip(previous.host_idle_time);
+                let idle_ratio = idle_times.map_or(1.0, |(end, start)| to_ratio(end.saturating_sub(start)));
+                self.load = CpuLoad {
+                    sampled_at: now,
+                    run_ratio: run_ratio as f32,
+                    wait_ratio: wait_ratio as f32,
+                    host_busy_ratio: (1.0 - idle_ratio).max(0.0) as f32,
+                };
                 self.is_saturated = run_ratio + wait_ratio > MAX_RUNNABLE_RATIO;
                 self.is_saturated || run_ratio > MIN_RUN_RATIO && wait_ratio > run_ratio.max(MIN_WAIT_RATIO)
             });
         }
         self.is_short_of_cpu
+    }
+
+    /// Returns the last sample.
+    pub fn get_load(&self) -> CpuLoad {
+        self.load
     }
 
     /// Returns whether the thread hardly slept in the last sample. Only this is a shortage for a client, which otherwise

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{CloseReason, RelayId, SessionId, Timestamp};
+use crate::{CloseReason, CpuLoad, RelayId, SessionId, Timestamp};
 
 /// A protocol state machine with any number of sessions, each a pair of reliable byte streams.
 ///
@@ -40,6 +40,10 @@ pub trait Endpoint {
     /// Reports whether the thread that drives this endpoint is short of CPU. While it is, the endpoint
     /// moves nothing because of lag (R9, L8). The value is initially false, and holds until the next call.
     fn set_cpu_shortage(&mut self, _now: Timestamp, _is_short_of_cpu: bool) {}
+
+    /// Reports the latest sample of that thread, and may repeat it. Records of running tracks share fewer writes while
+    /// the thread or its host is busy.
+    fn set_cpu_load(&mut self, _load: CpuLoad) {}
 
     /// Processes every timer whose deadline is at or before `now`.
     fn handle_timeout(&mut self, now: Timestamp);

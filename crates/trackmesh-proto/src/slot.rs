@@ -84,10 +84,6 @@ pub(crate) struct SlotQueue {
 }
 
 impl SlotQueue {
-    pub fn is_empty(&self) -> bool {
-        self.slots.is_empty()
-    }
-
     #[inline]
     pub fn push(&mut self, slot: Slot) {
         if slot.index() >= self.is_queued.len() {
@@ -96,14 +92,6 @@ impl SlotQueue {
         if !std::mem::replace(&mut self.is_queued[slot.index()], true) {
             self.slots.push_back(slot);
         }
-    }
-
-    /// Keeps the slots for which `predicate` holds, in their order.
-    pub fn retain(&mut self, mut predicate: impl FnMut(Slot) -> bool) {
-        self.slots.retain(|slot| {
-            self.is_queued[slot.index()] = predicate(*slot);
-            self.is_queued[slot.index()]
-        });
     }
 
     pub fn pop(&mut self) -> Option<Slot> {

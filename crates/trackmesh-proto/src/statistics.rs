@@ -17,6 +17,7 @@ pub(crate) enum Counter {
     HeaderBytesSent,
     ControlBytesReceived,
     ControlBytesSent,
+    BatchesSent,
     EditsReceived,
     EditsSent,
     RoutesAnnounced,
@@ -87,6 +88,10 @@ impl Statistics {
     #[inline]
     pub fn increment(&mut self, counter: Counter) {
         self.add(counter, 1);
+    }
+
+    pub fn get(&self, counter: Counter) -> u64 {
+        self.counters[counter as usize]
     }
 
     pub fn count_gap(&mut self, reason: GapReason) {

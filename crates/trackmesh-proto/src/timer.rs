@@ -11,8 +11,9 @@ use crate::{SessionId, Timestamp};
 /// Unfinished work is a timer that is due at once, so it continues after the other due timers.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) enum Timer {
+    /// The role does its periodic work.
     Heartbeat,
-    /// A session may become unusable or time out (L1).
+    /// A session may need a heartbeat, become unusable or time out (L1).
     Liveness,
     Flush,
     /// The session has input that is not yet decoded, or an edit that is partly applied.

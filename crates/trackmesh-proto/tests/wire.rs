@@ -146,6 +146,9 @@ fn encodes_session_messages() {
             SessionMessage::Overdue(Overdue { scope: Scope(7), tracks: vec![(Alias(4), 9), (Alias(5), 30)] }),
             b"\x5f\x0c\x07\0\0\0\0\0\0\0\x04\x09\x05\x1e",
         ),
+        (SessionMessage::HeartbeatInterval(AGE), b"\x60\x01\x64"),
+        (SessionMessage::RetryAfter(AGE), b"\x61\x01\x64"),
+        (SessionMessage::HasFallback, b"\x62\0"),
         (SessionMessage::LinkLag(AGE), b"\x5a\x01\x64"),
         (
             SessionMessage::Limits { max_entries: 60, max_share_prefixes: 7, max_lag: Some(AGE) },
@@ -195,7 +198,7 @@ fn encodes_session_messages() {
             b"\x58\x0d\x02/a\x01\0\0\0\0\0\0\0\x05\x09",
         ),
         (SessionMessage::Paused { alias: Alias(4), next_seq: Seq(5) }, b"\x59\x02\x04\x05"),
-        (SessionMessage::Unknown { message_type: 0x60, body: b"" }, b"\x60\0"),
+        (SessionMessage::Unknown { message_type: 0x7e, body: b"" }, b"\x7e\0"),
         (SessionMessage::Unknown { message_type: 0x7f, body: b"xy" }, b"\x7f\x02xy"),
     ] {
         assert_encoding(Message::Session(message), expected);

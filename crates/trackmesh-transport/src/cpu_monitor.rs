@@ -1,11 +1,15 @@
 //! Passes the kernel's scheduler statistics of each driver thread to a [`CpuMonitor`].
 
 use std::cell::RefCell;
-use std::fs::File;
+use std::fs::{File, read_to_string};
 use std::io::{Read, Seek};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use trackmesh_proto::{CpuMonitor, Endpoint, ThreadTimes, Timestamp};
+
+/// It includes the cores that the affinity mask excludes.
+static HOST_CORE_COUNT: LazyLock<usize> = LazyLock::new(count_host_cores);
 
 thread_local! {
     /// The kernel counts for each thread, and a task may migrate between two calls. All endpoints on one thread
@@ -14,19 +18,25 @@ thread_local! {
         RefCell::new((CpuMonitor::default(), File::open("/proc/thread-self/schedstat").ok()));
 }
 
-/// Calls [`Endpoint::set_cpu_shortage`] with the state of the calling thread.
+/// Calls [`Endpoint::set_cpu_shortage`] and [`Endpoint::set_cpu_load`] with the state of the calling thread.
 ///
 /// A driver calls this whenever it wakes, before it passes input or a timeout to `endpoint`. It needs no timer, and
-/// reads one file at most every 250 ms. Without Linux's `/proc`, the endpoint notices only its late timers.
+/// reads two files at most every 250 ms. Without Linux's `/proc`, the endpoint notices only its late timers.
 pub fn report_cpu_shortage(endpoint: &mut impl Endpoint, now: Timestamp) {
     let is_short_of_cpu = detect_cpu_shortage(now);
     endpoint.set_cpu_shortage(now, is_short_of_cpu);
+    report_cpu_load(endpoint);
 }
 
 /// Like [`report_cpu_shortage`], for a client. It reports only [`CpuMonitor::is_saturated`].
 pub fn report_cpu_saturation(endpoint: &mut impl Endpoint, now: Timestamp) {
     let is_saturated = detect_cpu_shortage(now) && MONITOR.with_borrow(|(monitor, _)| monitor.is_saturated());
     endpoint.set_cpu_shortage(now, is_saturated);
+    report_cpu_load(endpoint);
+}
+
+fn report_cpu_load(endpoint: &mut impl Endpoint) {
+    endpoint.set_cpu_load(MONITOR.with_borrow(|(monitor, _)| monitor.get_load()));
 }
 
 fn detect_cpu_shortage(now: Timestamp) -> bool {
@@ -40,7 +50,23 @@ fn read_thread_times(schedstat: &mut File) -> Option<ThreadTimes> {
     let length = schedstat.rewind().and_then(|()| schedstat.read(&mut buffer)).ok()?;
     let mut fields = str::from_utf8(&buffer[..length]).ok()?.split(' ');
     let mut parse_field = || fields.next()?.parse().ok().map(Duration::from_nanos);
-    Some(ThreadTimes { run_time: parse_field()?, wait_time: parse_field()? })
+    Some(ThreadTimes {
+        run_time: parse_field()?,
+        wait_time: parse_field()?,
+        host_idle_time: read_host_idle_time(),
+    })
+}
+
+/// `/proc/stat` has the same sum of idle times, but takes time in proportion to the cores and interrupts.
+fn read_host_idle_time() -> Option<Duration> {
+    let uptime = read_to_string("/proc/uptime").ok()?;
+    let idle_seconds = uptime.split_ascii_whitespace().nth(1)?.parse::<f64>().ok()?;
+    Duration::try_from_secs_f64(idle_seconds / *HOST_CORE_COUNT as f64).ok()
+}
+
+fn count_host_cores() -> usize {
+    let statistics = read_to_string("/proc/stat").unwrap_or_default();
+    statistics.lines().skip(1).take_while(|line| line.starts_with("cpu")).count()
 }
 
 #[cfg(test)]

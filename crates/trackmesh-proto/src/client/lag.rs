@@ -40,6 +40,10 @@ pub(super) struct LagTrend {
 }
 
 impl LagTrend {
+    pub fn has_queue(&self, now: Timestamp) -> bool {
+        now < self.period.end
+    }
+
     /// Returns the lag that `sample` shows, if that grows in a period that has lasted for [`BACKLOG_DURATION`].
     /// With a `full_uplink_rank` from the relay, a [`Deferral`] decides instead.
     pub fn add_sample(

@@ -8,6 +8,7 @@ mod probes;
 mod selection;
 mod shared_bottleneck;
 mod split;
+mod standby_checks;
 mod token;
 
 use std::time::Duration;

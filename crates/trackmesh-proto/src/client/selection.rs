@@ -8,7 +8,7 @@ use super::{Client, Link, Overloads, RETURN_DELAY, close_unused_session};
 use crate::node::Node;
 use crate::statistics::Counter;
 use crate::timer::Timer;
-use crate::wire::Health;
+use crate::wire::{Health, SessionMessage};
 use crate::{PeerKind, Timestamp};
 
 /// The shortest time between two samples of throughput. Heartbeats cause them, so they need no timer.
@@ -30,6 +30,7 @@ impl Client {
             self.primary = self.iter_active_slots().min_by_key(|slot| !node.sessions[*slot].is_working());
             self.abandon_stalled_renewals(node);
             self.wake_sessions(&mut node.context);
+            self.check_standbys(node);
             self.probe_standbys(node);
         }
         has_changed
@@ -152,8 +153,17 @@ impl Client {
                 && self.overloads.has_reports(link.relay_index)
                 && is_in_same_partition(node, link, &self.links[index])
         });
+        let slot = self.links[index].slot;
+        let has_fallback = self.kind == PeerKind::Subscriber
+            && self
+                .links
+                .iter()
+                .any(|link| link.slot != slot && !link.is_draining && node.sessions[link.slot].is_working());
         let link = &mut self.links[index];
         if !link.is_active() {
+            if has_fallback {
+                node.context.send_message(slot, SessionMessage::HasFallback);
+            }
             node.context.statistics.add(Counter::LoadMoves, is_overloaded.into());
             link.activated_at = Some(node.now());
             link.lag.deferral = Deferral::new(node.now());

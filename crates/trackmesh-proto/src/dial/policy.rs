@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::backoff::{Backoff, CLIENT_CLOSED_PORT_CEILING, RELAY_CLOSED_PORT_CEILING};
+use super::backoff::{Backoff, CLIENT_CLOSED_PORT_CEILING, MAX_REDIAL_DELAY, RELAY_CLOSED_PORT_CEILING};
 use super::{ConnectFailure, DialAction, Precondition, StopReason};
 use crate::{CloseCode, CloseReason, Timers, Timestamp};
 
 /// Bounds the TCP handshake and the TLS handshake together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the delay that a relay can request.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
 /// How long one address of a name is tried before the next is tried beside it (RFC 8305).
 const ADDRESS_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
@@ -159,6 +161,24 @@ impl DialPolicy {
                 .then_some(DialAction::ReportFailure),
         );
         self.start_backoff(now, target, now.duration_since(opened_at), precondition);
+        match (reason.retry_after, &mut self.targets[target].state) {
+            (Some(delay), TargetState::BackingOff { deadline, .. }) => {
+                *deadline = now + delay.min(MAX_RETRY_AFTER)
+            }
+            (None, _) if is_established && !is_standby => self.cancel_retry_delays(now),
+            _ => {}
+        }
+    }
+
+    /// A client that has lost its session resumes at once, even at a relay that has refused it as a new subscriber (L9).
+    fn cancel_retry_delays(&mut self, now: Timestamp) {
+        for Target { state, backoff, .. } in &mut self.targets {
+            if let TargetState::BackingOff { deadline, .. } = state
+                && *deadline > now + MAX_REDIAL_DELAY
+            {
+                *deadline = now + backoff.next_delay(Duration::MAX);
+            }
+        }
     }
 
     /// Starts the attempts that [`DialAction::Await`] has delayed.

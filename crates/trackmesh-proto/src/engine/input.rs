@@ -19,6 +19,9 @@ const MIN_EXTENSION_BYTES: usize = 512;
 /// A silent peer whose heartbeat is this late has stalled.
 const MIN_STALL_DELAY: Duration = Duration::from_millis(100);
 
+/// Input from an unusable peer is checked after this, so that the messages which follow it count too.
+const RECOVERY_CHECK_DELAY: Duration = Duration::from_millis(4);
+
 /// Why input processing stopped.
 enum Close {
     Local(CloseReason),
@@ -52,7 +55,7 @@ impl<R: Role> Engine<R> {
         let (id, ack_delay) = (session.id, session.get_ack_delay(now, &self.node.context.timers));
         if ack_delay > 0 {
             if now
-                >= silent_since + session.get_heartbeat_interval(&self.node.context.timers) + MIN_STALL_DELAY
+                >= silent_since + session.get_expected_interval(&self.node.context.timers) + MIN_STALL_DELAY
             {
                 self.role.handle_stall(&mut self.node, id, silent_since);
             }
@@ -70,7 +73,11 @@ impl<R: Role> Engine<R> {
         };
         session.has_spent_budget = !context.budget.has_capacity();
         if !session.is_usable {
-            context.timer_table.set_if_earlier(Timer::Liveness, context.now + context.timers.flush_interval);
+            self.schedule_check(slot, now + RECOVERY_CHECK_DELAY);
+        }
+        if self.node.sessions[slot].peer.is_some() {
+            self.update_heartbeat_request(slot);
+            self.schedule_heartbeat(slot);
         }
     }
 
@@ -214,14 +221,18 @@ impl<R: Role> Engine<R> {
         let (slot, now) = (Slot::from(id), self.node.now());
         let session = &mut self.node.sessions[slot];
         match (message, session.peer.is_some()) {
-            (Message::Session(SessionMessage::Close(reason)), _) => return Err(Close::Remote(reason)),
+            (Message::Session(SessionMessage::Close(reason)), _) => {
+                return Err(Close::Remote(CloseReason { retry_after: session.retry_after, ..reason }));
+            }
+            (Message::Session(SessionMessage::RetryAfter(delay)), true) => session.retry_after = Some(delay),
             (Message::Session(SessionMessage::Hello(hello)), false) => self.handle_hello(id, hello)?,
             (Message::Session(SessionMessage::Ack { bytes_read }), true) => {
-                let interval = session.get_heartbeat_interval(&self.node.context.timers);
+                let interval = session.get_expected_interval(&self.node.context.timers);
                 session.detector.handle_ack(now, bytes_read, interval)?;
                 session.link_delay.handle_ack(bytes_read, session.detector.get_last_round_trip());
                 let round_trip = session.send_window.get_round_trip();
                 if session.shares.query_window.handle_ack(now, bytes_read, round_trip)
+                    | session.heartbeats.try_answer_ack(now)
                     || session.send_window.is_limited()
                 {
                     self.node.context.urgent.push(slot);
@@ -250,8 +261,11 @@ impl<R: Role> Engine<R> {
                 self.role.handle_peer_limits(&mut self.node, id)
             }
             (Message::Session(SessionMessage::Ping), true) => {
-                session.is_ack_due = true;
+                session.heartbeats.is_ack_due = true;
                 self.node.context.urgent.push(slot);
+            }
+            (Message::Session(SessionMessage::HeartbeatInterval(interval)), true) => {
+                session.heartbeats.peer_request = interval
             }
             (Message::Session(SessionMessage::Unknown { .. }), true) => {
                 self.node.context.statistics.increment(Counter::MessagesIgnored)
@@ -260,8 +274,12 @@ impl<R: Role> Engine<R> {
                 self.role.handle_session_message(&mut self.node, id, message)?
             }
             (Message::Track(mut message), true) => {
-                if let TrackMessage::Announce(announce) = &mut message {
-                    session.link_delay.correct_ages(now, session.send_window.get_round_trip(), announce);
+                match &mut message {
+                    TrackMessage::Announce(announce) => {
+                        session.link_delay.correct_ages(now, session.send_window.get_round_trip(), announce)
+                    }
+                    TrackMessage::Edit { .. } => self.node.context.deferred.handle_edit(slot),
+                    _ => {}
                 }
                 self.role.handle_track_message(&mut self.node.context, slot, message)?
             }
@@ -288,8 +306,9 @@ impl<R: Role> Engine<R> {
             kind: hello.kind,
             token_identity: self.node.sessions[Slot::from(id)].token_identity.clone(),
         });
+        self.node.context.deferred.open_session(id.into(), hello.kind == PeerKind::Relay);
         let session = &mut self.node.sessions[Slot::from(id)];
-        (session.peer, session.is_ack_due) = (Some(hello), true);
+        (session.peer, session.heartbeats.is_ack_due) = (Some(hello), true);
         self.node.context.urgent.push(id.into());
         self.role.handle_established(&mut self.node, id)
     }

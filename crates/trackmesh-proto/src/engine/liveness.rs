@@ -1,151 +1,217 @@
-//! Heartbeats, timeouts, and stalls of this process (L1, L2).
+//! Heartbeats and timeouts (L1). Each session has its own schedule (`journal/heartbeat-intervals.md`).
 
 use std::time::Duration;
 
+use super::check_schedule::get_heartbeat_period;
+use super::local_stalls::MIN_STALL_DURATION;
 use super::{Engine, Role};
-use crate::node::Node;
+use crate::budget::Work;
+use crate::context::Context;
 use crate::outbox::{MAX_OUTBOX_BYTES, Outbox};
+use crate::session::Session;
+use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::timer::Timer;
 use crate::{CloseCode, CloseReason, Timestamp};
 
-/// Bounds how often all sessions are scanned.
-const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// The checks of many sessions are spread over this many wake-ups in each heartbeat period. Those of a few share one.
+const DENSE_TICK_COUNT: u32 = 8;
+/// With many sessions, an `ACK` joins other output from this many ticks before its deadline, so that it rarely needs a write of its own.
+const ACK_LEAD_TICKS: u32 = 3;
+
+/// Returns whether a shortage of CPU at the relay may explain the silence of a client's session. A close would only add a
+/// handshake to that shortage. The session still becomes unusable, so a client with a fallback moves as soon.
+fn is_shortage_likely(session: &Session, context: &Context, is_client: bool) -> bool {
+    match is_client {
+        true => session.peer.is_none() || session.peer_health.is_short_of_cpu,
+        false => {
+            !session.has_relay_peer()
+                && context
+                    .local_health
+                    .has_shortage_since(context.now.saturating_sub(context.timers.close_timeout))
+        }
+    }
+}
 
 impl<R: Role> Engine<R> {
-    /// Sets the clock. Every entry point calls it first, so a stall is noticed before stale input.
-    /// Returns `driver_time` with the time of past suspensions.
-    #[inline]
-    pub(super) fn advance_clock(&mut self, driver_time: Timestamp) -> Timestamp {
-        let (now, previous) = (driver_time + self.clock_correction.offset, self.node.now());
-        if now > previous {
-            self.node.context.now = now;
-            if now > previous + MIN_CHECK_INTERVAL {
-                self.check_overdue_timers(previous);
-            }
+    /// Handles [`Timer::Heartbeat`], which runs while there is a session.
+    pub(super) fn run_periodic_work(&mut self) {
+        let (period, context) = (get_heartbeat_period::<R>(&self.node), &mut self.node.context);
+        if !self.node.sessions.is_empty() {
+            let time = self.check_schedule.get_next_heartbeat(context.now, period);
+            context.timer_table.set(Timer::Heartbeat, time);
         }
-        now
+        self.role.handle_heartbeat(&mut self.node);
     }
 
-    fn check_overdue_timers(&mut self, last_run_at: Timestamp) {
-        let (now, due_at) = (self.node.now(), self.get_next_deadline().max(last_run_at));
-        if now > due_at.min(now) + MIN_CHECK_INTERVAL {
-            self.node.context.local_health.record_pause(due_at..now);
-        }
-        if let Some(due_at) =
-            self.node.context.timer_table.get(Timer::Heartbeat).filter(|due_at| now > *due_at)
-        {
-            self.handle_late_heartbeat(last_run_at, due_at);
-        }
-    }
-
-    fn handle_late_heartbeat(&mut self, last_run_at: Timestamp, due_at: Timestamp) {
-        let now = self.node.now();
-        let (pause, delay) = (now.duration_since(last_run_at), now.duration_since(last_run_at.max(due_at)));
-        if pause <= self.node.timers().close_timeout {
-            return self.discount_local_stall(delay);
-        }
-        self.node.context.statistics.increment(Counter::LocalStalls);
-        let reason =
-            CloseReason::new(CloseCode::LocalStall, format!("this process did not run for {pause:?}"));
-        self.node
-            .pending_closes
-            .extend(self.node.sessions.iter().map(|session| (session.id, reason.clone())));
-        self.dispatch_events();
-        self.role.handle_local_stall(&self.node.context, pause);
-    }
-
-    pub(super) fn discount_local_stall(&mut self, duration: Duration) {
-        let now = self.node.now();
-        self.node
-            .sessions
-            .iter_mut()
-            .for_each(|session| session.detector.discount_local_stall(now, duration));
-    }
-
-    pub fn set_cpu_shortage(&mut self, now: Timestamp, is_short_of_cpu: bool) {
-        self.advance_clock(now);
-        let context = &mut self.node.context;
-        context.local_health.set_cpu_shortage(context.now, is_short_of_cpu);
-    }
-
-    pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
-        let now = self.advance_clock(now);
+    /// Handles [`Timer::Liveness`].
+    pub(super) fn check_due_sessions(&mut self) {
         if self.is_input_paused() {
-            self.node.context.input_resumed_at = now;
-            self.node.context.local_health.record_backpressure(now);
             self.discount_local_stall(Duration::MAX);
         }
-        if is_paused {
-            self.node.context.input_resumed_at = Timestamp::MAX;
+        while self.node.context.budget.has_capacity()
+            && let Some((time, slot)) = self.check_schedule.pop_expired(self.node.now())
+        {
+            let session = self.node.sessions.get_mut(slot);
+            if session
+                .is_some_and(|session| session.heartbeats.check_at.take_if(|valid| *valid == time).is_some())
+            {
+                self.node.context.budget.spend(Work::Visit, 1);
+                self.check_session(slot, self.node.now().duration_since(time));
+            }
+        }
+        if let Some(time) = self.check_schedule.get_next_time() {
+            self.node.context.timer_table.set(Timer::Liveness, time);
         }
     }
 
-    fn is_input_paused(&self) -> bool {
-        self.node.context.input_resumed_at == Timestamp::MAX
+    /// Makes sure that the session in `slot` is checked by `deadline`.
+    pub(super) fn schedule_check(&mut self, slot: Slot, deadline: Timestamp) {
+        // The check at the tick schedules another if the deadline still holds.
+        let tick = self.check_schedule.round_down(deadline, self.get_tick_duration());
+        let (heartbeats, context) = (&mut self.node.sessions[slot].heartbeats, &mut self.node.context);
+        let time = if tick > context.now { tick } else { deadline };
+        if heartbeats.check_at.is_none_or(|check_at| time < check_at) {
+            heartbeats.check_at = Some(time);
+            self.check_schedule.insert(time, slot);
+            context.timer_table.set_if_earlier(Timer::Liveness, time);
+        }
     }
 
-    /// A heartbeat waits for the flush timer, so that it shares a write with records.
-    pub(super) fn send_heartbeats(&mut self) {
-        let Node { context, sessions, .. } = &mut self.node;
-        if !sessions.is_empty() {
-            let flush_delay = self.flush_timer.get_max_delay(&context.timers, sessions.len());
-            let announced_intervals =
-                sessions.iter().filter_map(|session| session.announced_heartbeat_interval);
-            let interval = announced_intervals
-                .fold(context.timers.heartbeat_interval, Duration::min)
-                .saturating_sub(flush_delay);
-            context.start_timer(Timer::Heartbeat, interval.max(MIN_CHECK_INTERVAL));
-        }
-        for session in sessions.iter_mut().filter(|session| session.peer.is_some()) {
-            session.is_ack_due = true;
-            context.deferred.push(session.id.into());
-            if let Some(responder) = self.role.get_responder_mut(session.id.into()) {
+    /// Examines a session, `delay` later than scheduled.
+    fn check_session(&mut self, slot: Slot, delay: Duration) {
+        self.update_heartbeat_request(slot);
+        let Some(mut deadline) = self.check_timeouts(slot, delay) else { return };
+        if self.node.sessions[slot].peer.is_some() {
+            let ack_deadline = self.get_ack_deadline(slot);
+            let last_tick = self.check_schedule.round_down(ack_deadline, self.get_tick_duration());
+            let context = &mut self.node.context;
+            if context.now >= last_tick {
+                // The write schedules the next heartbeat.
+                self.node.sessions[slot].heartbeats.is_ack_due = true;
+                context.urgent.push(slot);
+            } else {
+                deadline = deadline.min(ack_deadline);
+            }
+            if let Some(responder) = self.role.get_responder_mut(slot) {
                 responder.trim_memory(context);
             }
         }
-        self.role.handle_heartbeat(&mut self.node);
-        self.check_liveness();
+        self.schedule_check(slot, deadline);
     }
 
-    pub(super) fn check_liveness(&mut self) {
-        let (now, timers) = (self.node.now(), self.node.timers().clone());
-        if self.is_input_paused() {
-            self.discount_local_stall(Duration::MAX);
+    /// Updates the usability of a session, and returns its next deadline. Returns `None` if it closes the session.
+    fn check_timeouts(&mut self, slot: Slot, delay: Duration) -> Option<Timestamp> {
+        let (session, context) = (&mut self.node.sessions[slot], &mut self.node.context);
+        let (now, timers, id) = (context.now, &context.timers, session.id);
+        let (base_interval, interval) =
+            (session.get_heartbeat_interval(timers), session.get_expected_interval(timers));
+        // A peer that is configured with slower heartbeats may miss as many as one with this end's.
+        let extension = 3 * (base_interval - timers.heartbeat_interval) + (interval - base_interval);
+        let (since, code) = match session.peer {
+            Some(_) => session.detector.get_last_progress(now, interval),
+            None => (session.opened_at, CloseCode::HandshakeTimeout),
+        };
+        let mut close_timeout = self.role.get_close_timeout(context, session);
+        if is_shortage_likely(session, context, R::IS_CLIENT) {
+            close_timeout = close_timeout.max(timers.close_timeout.saturating_mul(9) / 4);
         }
-        let (mut next_check_at, mut changes) = (Timestamp::MAX, Vec::new());
-        for session in self.node.sessions.iter_mut() {
-            let interval = session.get_heartbeat_interval(&timers);
-            // A peer with slower heartbeats may miss as many as one with this end's.
-            let extension = 3 * (interval - timers.heartbeat_interval);
-            let unusable_timeout = timers.unusable_timeout.saturating_add(extension);
-            let (since, code) = match session.peer {
-                Some(_) => session.detector.get_last_progress(now, interval),
-                None => (session.opened_at, CloseCode::HandshakeTimeout),
-            };
-            let close_timeout =
-                self.role.get_close_timeout(&self.node.context, session).saturating_add(extension);
-            let is_usable = now < since + unusable_timeout;
-            if now >= since + close_timeout {
-                let detail = format!("the peer made no progress for {close_timeout:?}");
-                self.node.pending_closes.push((session.id, CloseReason::new(code, detail)));
-                continue;
-            }
-            if self.node.context.get_outbox(session.id.into()).is_some_and(Outbox::has_overflowed) {
+        let close_timeout = close_timeout.saturating_add(extension);
+        let unusable_at = since + timers.unusable_timeout.saturating_add(extension);
+        let close_at = since + close_timeout;
+        let is_usable = now < unusable_at;
+        // The peer's answer may be among the input that has waited for as long as this check.
+        let must_postpone = delay > MIN_STALL_DURATION
+            && (now >= close_at || (session.is_usable && !is_usable))
+            && !session.heartbeats.is_timeout_postponed;
+        session.heartbeats.is_timeout_postponed = must_postpone;
+        if must_postpone {
+            return Some(now + delay.min(timers.heartbeat_interval));
+        }
+        let reason = if now >= close_at {
+            Some(CloseReason::new(code, format!("the peer made no progress for {close_timeout:?}")))
+        } else {
+            context.get_outbox(slot).is_some_and(Outbox::has_overflowed).then(|| {
                 let detail = format!("the messages queued for the peer exceed {MAX_OUTBOX_BYTES} bytes");
-                self.node.pending_closes.push((session.id, CloseReason::new(CloseCode::SendTimeout, detail)));
-                continue;
-            }
-            if session.peer.is_some() && std::mem::replace(&mut session.is_usable, is_usable) != is_usable {
-                changes.push((session.id, is_usable));
-            }
-            next_check_at =
-                next_check_at.min(since + if is_usable { unusable_timeout } else { close_timeout });
+                CloseReason::new(CloseCode::SendTimeout, detail)
+            })
+        };
+        if let Some(reason) = reason {
+            self.node.pending_closes.push((id, reason));
+            return None;
         }
-        self.node.context.timer_table.set(Timer::Liveness, next_check_at.max(now + MIN_CHECK_INTERVAL));
-        for (session, is_usable) in changes {
-            self.node.context.statistics.add(Counter::SessionsUnusable, (!is_usable).into());
-            self.role.handle_usability_change(&mut self.node, session, is_usable);
+        if session.peer.is_some() && std::mem::replace(&mut session.is_usable, is_usable) != is_usable {
+            context.statistics.add(Counter::SessionsUnusable, (!is_usable).into());
+            self.role.handle_usability_change(&mut self.node, id, is_usable);
+        }
+        Some(if is_usable { unusable_at } else { close_at })
+    }
+
+    /// Brings the interval that the peer in `slot` is allowed into line with the role's need.
+    #[inline]
+    pub(super) fn update_heartbeat_request(&mut self, slot: Slot) {
+        let (session, context) = (&self.node.sessions[slot], &self.node.context);
+        if session.peer.as_ref().is_some_and(|peer| peer.accepts_heartbeat_interval) {
+            let request = self.role.get_heartbeat_need(&self.node, session).to_interval(&context.timers);
+            if request != session.heartbeats.get_local_request() {
+                self.change_heartbeat_request(slot, request);
+            }
+        }
+    }
+
+    fn change_heartbeat_request(&mut self, slot: Slot, request: Duration) {
+        let (session, context) = (&mut self.node.sessions[slot], &mut self.node.context);
+        let (now, old_interval) = (context.now, session.get_expected_interval(&context.timers));
+        if request > session.heartbeats.get_local_request() {
+            // A longer interval must not make a silent peer usable again.
+            if session.is_usable && session.detector.get_ack_delay(now, old_interval).is_zero() {
+                session.heartbeats.set_local_request(request);
+                context.deferred.push(slot);
+            }
+            return;
+        }
+        session.heartbeats.set_local_request(request);
+        let interval = session.get_expected_interval(&context.timers);
+        let answer_at = now + session.send_window.get_round_trip();
+        session
+            .detector
+            .expect_ack(answer_at.saturating_sub(interval), old_interval.saturating_sub(interval));
+        context.urgent.push(slot);
+        self.schedule_check(slot, now);
+    }
+
+    /// Returns the latest time for the next `ACK` to the peer in `slot`.
+    #[inline]
+    fn get_ack_deadline(&self, slot: Slot) -> Timestamp {
+        let (session, context) = (&self.node.sessions[slot], &self.node.context);
+        let ignores_request = !session.heartbeats.peer_request.is_zero()
+            && (session.has_link_delay(context.now, &context.timers) || self.role.needs_round_trips(session));
+        session.heartbeats.get_ack_deadline(&context.timers, session.bytes_read, ignores_request)
+    }
+
+    /// Returns whether a batch for the session in `slot` is to have an `ACK`.
+    #[inline]
+    pub(super) fn is_ack_due(&self, slot: Slot) -> bool {
+        let (session, context) = (&self.node.sessions[slot], &self.node.context);
+        session.heartbeats.is_ack_due
+            || (self.node.sessions.is_dense()
+                && session.peer.is_some()
+                && context.now + self.get_tick_duration() * ACK_LEAD_TICKS >= self.get_ack_deadline(slot))
+    }
+
+    #[inline]
+    fn get_tick_duration(&self) -> Duration {
+        get_heartbeat_period::<R>(&self.node)
+            / if self.node.sessions.is_dense() { DENSE_TICK_COUNT } else { 1 }
+    }
+
+    /// Follows input and each written `ACK`, which may have brought a deadline forward.
+    #[inline]
+    pub(super) fn schedule_heartbeat(&mut self, slot: Slot) {
+        let heartbeats = &self.node.sessions[slot].heartbeats;
+        let deadline = self.get_ack_deadline(slot);
+        if !heartbeats.is_ack_due && heartbeats.check_at.is_none_or(|check_at| deadline < check_at) {
+            self.schedule_check(slot, deadline.max(self.node.now()));
         }
     }
 }

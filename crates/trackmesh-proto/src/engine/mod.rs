@@ -1,15 +1,17 @@
 //! The one implementation of [`crate::Endpoint`]: framing, the handshake, liveness and flushing.
 //! A [`Role`] adds what is particular to a relay, a publisher, a subscriber or a watcher.
 
+mod check_schedule;
 mod flush;
 mod input;
 mod liveness;
+mod local_stalls;
 mod output;
 mod role;
 mod snapshot;
 mod suspension;
 
-use self::flush::FlushTimer;
+use self::check_schedule::{CheckSchedule, get_heartbeat_period};
 pub(crate) use self::role::Role;
 pub use self::snapshot::SessionListing;
 pub(crate) use self::snapshot::create_snapshot_budget;
@@ -26,7 +28,9 @@ pub(crate) struct Engine<R> {
     pub node: Node,
     pub role: R,
     session_count: u64,
-    flush_timer: FlushTimer,
+    /// The end of the last [`crate::CpuLoad`].
+    cpu_sampled_at: Timestamp,
+    check_schedule: CheckSchedule,
     clock_correction: ClockCorrection,
 }
 
@@ -36,7 +40,8 @@ impl<R: Role> Engine<R> {
             node,
             role,
             session_count: 0,
-            flush_timer: FlushTimer::default(),
+            cpu_sampled_at: Timestamp::ZERO,
+            check_schedule: CheckSchedule::default(),
             clock_correction: ClockCorrection::default(),
         }
     }
@@ -61,8 +66,13 @@ impl<R: Role> Engine<R> {
             self.node.context.urgent.push(slot);
         }
         self.node.sessions.insert(Session::new(now, id, options));
-        let context = &mut self.node.context;
-        context.timer_table.set_if_earlier(Timer::Heartbeat, now + context.timers.heartbeat_interval);
+        let (period, context) = (get_heartbeat_period::<R>(&self.node), &mut self.node.context);
+        if context.timer_table.get(Timer::Heartbeat).is_none() {
+            self.check_schedule.set_start(now + context.timers.heartbeat_interval);
+        }
+        let heartbeat_at = self.check_schedule.get_next_heartbeat(now, period);
+        context.timer_table.set_if_earlier(Timer::Heartbeat, heartbeat_at);
+        self.schedule_check(slot, heartbeat_at);
         self.update(driver_time, |role, node| role.handle_opened(node, id));
         id
     }
@@ -90,8 +100,8 @@ impl<R: Role> Engine<R> {
                 && let Some(timer) = self.node.context.timer_table.pop_expired(queue, self.node.context.now)
             {
                 match timer {
-                    Timer::Heartbeat => self.send_heartbeats(),
-                    Timer::Liveness => self.check_liveness(),
+                    Timer::Heartbeat => self.run_periodic_work(),
+                    Timer::Liveness => self.check_due_sessions(),
                     // `poll_writable` flushes, so that the records of further input can share the write.
                     Timer::Flush => {}
                     Timer::Input(slot) => self.process_input(slot, &[]),
@@ -135,6 +145,9 @@ impl<R: Role> Engine<R> {
         if !is_remote {
             // Edits before an invalid one still get their markers.
             self.write_replies(slot, &mut Batch::new(&mut final_output, 2 * crate::limits::MAX_BATCH_BYTES));
+            if let Some(delay) = reason.retry_after {
+                SessionMessage::RetryAfter(delay).encode(&mut final_output);
+            }
             SessionMessage::Close(reason.clone()).encode(&mut final_output);
         }
         let reason = self.role.reconcile_close(&self.node, slot, reason);
@@ -145,6 +158,7 @@ impl<R: Role> Engine<R> {
             self.node.sessions.release_slot(slot);
         }
         self.node.context.discard_messages(slot);
+        self.node.context.deferred.remove(slot);
         self.node.context.statistics.count_close(reason.code);
         let peer = session.peer.map(|peer| peer.name).unwrap_or_default();
         self.node.events.push_back(SessionEvent::Closed {
@@ -184,6 +198,10 @@ macro_rules! implement_endpoint {
 
                 fn set_cpu_shortage(&mut self, now: Timestamp, is_short_of_cpu: bool) {
                     self.0.set_cpu_shortage(now, is_short_of_cpu);
+                }
+
+                fn set_cpu_load(&mut self, load: $crate::CpuLoad) {
+                    self.0.set_cpu_load(load);
                 }
 
                 fn handle_timeout(&mut self, now: Timestamp) {

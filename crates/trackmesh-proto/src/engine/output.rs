@@ -13,8 +13,8 @@ use crate::{OutputStatus, SessionId, Timestamp};
 
 impl<R: Role> Engine<R> {
     pub fn poll_writable(&mut self, now: Timestamp) -> Option<SessionId> {
-        let now = self.advance_clock(now);
-        self.flush_deferred_output(now);
+        self.advance_clock(now);
+        self.flush_deferred_output();
         let node = &mut self.node;
         loop {
             let slot = node.context.urgent.pop()?;
@@ -30,6 +30,7 @@ impl<R: Role> Engine<R> {
         let now = self.advance_clock(now);
         let Some(slot) = self.node.find_slot(id) else { return OutputStatus::Idle };
         self.node.context.budget = WorkBudget::default();
+        self.update_heartbeat_request(slot);
         let progress = self.node.sessions[slot].get_progress(now);
         batch.set_window(self.node.sessions[slot].send_window.get_batch_limits(progress));
         self.write_replies(slot, batch);
@@ -50,13 +51,12 @@ impl<R: Role> Engine<R> {
 
         let (session, control_bytes) = (&mut self.node.sessions[slot], batch.count_control_bytes() as u64);
         self.node.context.statistics.add(Counter::ControlBytesSent, control_bytes);
+        self.node.context.statistics.add(Counter::BatchesSent, (batch.len() > 0).into());
         session.control_bytes_sent += control_bytes;
         session.detector.handle_output(now, batch.len());
         session.shares.handle_batch(batch.len());
-        if batch.len() > 0 {
-            session.last_output_at = now;
-        }
         session.is_writable = has_more;
+        self.node.context.deferred.handle_write(slot, batch.len());
         self.dispatch_events();
         if has_more { OutputStatus::More } else { OutputStatus::Idle }
     }
@@ -70,6 +70,18 @@ impl<R: Role> Engine<R> {
         })
     }
 
+    fn write_ack(&mut self, slot: Slot, batch: &mut Batch<'_>) {
+        let (now, session) = (self.node.context.now, &mut self.node.sessions[slot]);
+        batch.write_session_message(session.heartbeats.build_ack(now, session.bytes_read));
+        if let Some(clock) = session.link_delay.take_clock(now, session.count_record_bytes()) {
+            batch.write_session_message(clock);
+        }
+        if session.link_delay.try_probe(now, session.detector.count_sent_bytes()) {
+            batch.write_session_message(SessionMessage::Ping);
+        }
+        self.schedule_heartbeat(slot);
+    }
+
     /// Writes `HELLO`, `ACK` and markers, where they are due.
     pub(super) fn write_replies(&mut self, slot: Slot, batch: &mut Batch<'_>) {
         let session = &mut self.node.sessions[slot];
@@ -79,8 +91,12 @@ impl<R: Role> Engine<R> {
             }
             session.has_sent_hello = true;
             let heartbeat_interval = Some(self.node.context.timers.heartbeat_interval);
-            let hello = Hello { heartbeat_interval, ..self.role.build_hello(session) };
-            session.announced_heartbeat_interval = heartbeat_interval;
+            let hello = Hello {
+                heartbeat_interval,
+                accepts_heartbeat_interval: true,
+                ..self.role.build_hello(session)
+            };
+            session.heartbeats.announced_interval = heartbeat_interval;
             session.max_announced_entries = self.node.context.limits.max_relay_entries;
             batch.write_session_message(SessionMessage::Hello(hello.into()));
         }
@@ -88,18 +104,11 @@ impl<R: Role> Engine<R> {
         {
             batch.write_session_message(SessionMessage::Ping);
         }
-        if batch.has_capacity() && std::mem::take(&mut session.is_ack_due) {
-            batch.write_session_message(SessionMessage::Ack { bytes_read: session.bytes_read });
-            let record_bytes = session.count_record_bytes();
-            session
-                .link_delay
-                .take_clock(self.node.context.now, record_bytes)
-                .into_iter()
-                .for_each(|clock| batch.write_session_message(clock));
-            if session.link_delay.try_probe(self.node.context.now, session.detector.count_sent_bytes()) {
-                batch.write_session_message(SessionMessage::Ping);
-            }
+        session.heartbeats.write_request(batch);
+        if batch.has_capacity() && self.is_ack_due(slot) {
+            self.write_ack(slot, batch);
         }
+        let session = &mut self.node.sessions[slot];
         if let Some(responder) = self.role.get_responder_mut(slot) {
             responder.write_markers(batch);
         }

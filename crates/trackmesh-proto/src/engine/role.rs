@@ -9,16 +9,17 @@ use crate::context::Context;
 use crate::node::Node;
 use crate::requester::Requester;
 use crate::responder::Responder;
-use crate::session::Session;
+use crate::session::{HeartbeatNeed, Session};
 use crate::slot::Slot;
 use crate::store::InboundChunk;
 use crate::store::TrackStore;
 use crate::timer::Timer;
 use crate::wire::{Hello, SessionMessage, TrackMessage};
-use crate::{CloseReason, SessionId};
+use crate::{CloseReason, CpuLoad, SessionId};
 
 /// Callbacks of an [`super::Engine`]. An error closes the session with that reason.
 pub(crate) trait Role {
+    const IS_CLIENT: bool = true;
     /// Whether its clock follows those of its relays across a suspension of its host.
     const CORRECTS_SUSPENSIONS: bool = false;
 
@@ -40,6 +41,15 @@ pub(crate) trait Role {
     fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason>;
 
     fn handle_usability_change(&mut self, _node: &mut Node, _session: SessionId, _is_usable: bool) {}
+
+    /// Returns how soon the silence of an established session's peer must be noticed (L1). It is asked at each input,
+    /// output and heartbeat of the session, so a greater need with another cause must make the session writable.
+    fn get_heartbeat_need(&self, node: &Node, session: &Session) -> HeartbeatNeed;
+
+    /// Returns whether it relies on the acknowledgement of its own heartbeats, and so sends them all.
+    fn needs_round_trips(&self, _session: &Session) -> bool {
+        false
+    }
 
     /// Returns how long the peer of `session` may be silent (L1).
     fn get_close_timeout(&self, context: &Context, _session: &Session) -> Duration {
@@ -115,6 +125,9 @@ pub(crate) trait Role {
 
     /// Called once in each `heartbeat_interval`.
     fn handle_heartbeat(&mut self, _node: &mut Node) {}
+
+    /// Called for each new sample of the driver's thread.
+    fn handle_cpu_load(&mut self, _node: &mut Node, _load: CpuLoad) {}
 
     /// Called after each slice of input.
     fn finish_input(&mut self, context: &mut Context, slot: Slot);

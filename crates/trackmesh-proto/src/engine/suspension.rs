@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{Engine, Role};
+use crate::session::HeartbeatNeed;
 use crate::slot::Slot;
 use crate::{OriginId, Timestamp};
 
@@ -26,6 +27,8 @@ struct ClockReading {
     time_ms: u64,
     /// The earliest local time at which the relay's clock can have been `time_ms`.
     written_after: Timestamp,
+    /// By how much that time may be too early.
+    max_error: Duration,
 }
 
 impl<R: Role> Engine<R> {
@@ -36,13 +39,16 @@ impl<R: Role> Engine<R> {
         let Some(origin) = session.get_peer().origin.filter(|_| R::CORRECTS_SUSPENSIONS) else { return };
         let readings = &mut self.clock_correction.readings;
         let index = readings.iter().position(|reading| reading.origin == origin);
-        let (previous_time, elapsed) =
+        let (previous_time, elapsed, max_error) =
             index.and_then(|index| readings.remove(index)).map_or_else(Default::default, |previous| {
-                (previous.written_after, Duration::from_millis(time_ms.saturating_sub(previous.time_ms)))
+                (
+                    previous.written_after,
+                    Duration::from_millis(time_ms.saturating_sub(previous.time_ms)),
+                    previous.max_error,
+                )
             });
         let omitted_time = (previous_time + elapsed).duration_since(context.now);
-        // `written_after` is up to two heartbeats early. Too great a correction only makes more groups due.
-        let max_error = 2 * context.timers.heartbeat_interval;
+        // Too great a correction only makes more groups due.
         let correction = match omitted_time > context.timers.heartbeat_interval {
             true => omitted_time.min(MAX_CORRECTION) + max_error,
             false => Duration::ZERO,
@@ -51,7 +57,10 @@ impl<R: Role> Engine<R> {
         let written_after =
             session.link_delay.written_after.max(previous_time + elapsed.min(MAX_CORRECTION) / 8 * 7);
         readings.truncate(MAX_RELAY_CLOCKS - 1);
-        readings.push_front(ClockReading { origin, time_ms, written_after });
+        // It is up to two heartbeats early, and by the time for which this end may have sent none.
+        let max_error = 2 * context.timers.heartbeat_interval
+            + session.heartbeats.peer_request.min(HeartbeatNeed::Cleanup.to_interval(&context.timers));
+        readings.push_front(ClockReading { origin, time_ms, written_after, max_error });
         if !correction.is_zero() {
             context.now = context.now + correction;
             self.clock_correction.offset += correction;

@@ -31,7 +31,7 @@ use crate::responder::ResponderEvent;
 use crate::responder::ResponderPolicy;
 use crate::responder::RouteChanges;
 use crate::scope::Share;
-use crate::session::Session;
+use crate::session::{HeartbeatNeed, Session};
 use crate::slot::Slot;
 use crate::stall_detector::StallDetector;
 use crate::store::Readers;
@@ -411,7 +411,17 @@ impl Role for Publisher {
             self.acknowledged_by_share.into_iter().reduce(Checkpoint::min).unwrap_or_default();
     }
 
+    #[inline]
+    fn get_heartbeat_need(&self, node: &Node, session: &Session) -> HeartbeatNeed {
+        self.client.get_heartbeat_need(node, session, true)
+    }
+
+    fn needs_round_trips(&self, session: &Session) -> bool {
+        !session.is_standby
+    }
+
     fn handle_heartbeat(&mut self, node: &mut Node) {
+        self.client.check_standbys(node);
         self.client.probe_standbys(node);
         self.record_backlog_checkpoints(node);
         self.check_outages(node);

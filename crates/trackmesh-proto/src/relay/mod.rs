@@ -19,6 +19,7 @@ mod inbound_state;
 mod lifecycle;
 mod link_snapshot;
 mod listing_waits;
+mod load_admission;
 mod local_tracks;
 mod new_claims;
 mod origin;

@@ -37,12 +37,16 @@ impl Relay {
 
     /// Writes route changes and records. Returns whether more is due.
     pub fn write_tracks(&mut self, node: &mut Node, slot: Slot, batch: &mut Batch<'_>) -> bool {
+        let is_admitted = self.load_admission.is_admitted(slot) || self.try_admit(node, slot);
         let (context, window) = (&mut node.context, &mut self.route_windows[slot]);
         // Edits must not starve joins.
         context.budget = WorkBudget::default();
         let window_deadline = window.as_ref().and_then(|window| window.get_blocking_deadline(context.now));
-        let route_changes =
-            if window_deadline.is_none() { RouteChanges::Allowed } else { RouteChanges::Blocked };
+        let route_changes = if window_deadline.is_none() && is_admitted {
+            RouteChanges::Allowed
+        } else {
+            RouteChanges::Blocked
+        };
         let has_more =
             self.forwarder.poll_transmit(context, slot, batch, route_changes) || !batch.has_capacity();
         let responder = &self.forwarder.get_fan_out()[slot];
@@ -59,6 +63,20 @@ impl Relay {
             context.timer_table.set(Timer::RouteWindow(slot), deadline);
         }
         has_more
+    }
+
+    /// Returns whether a subscriber that has had no track may be sent routes (L9).
+    fn try_admit(&mut self, node: &mut Node, slot: Slot) -> bool {
+        let (responder, store) =
+            (&self.forwarder.get_fan_out()[slot], &self.forwarder.get_inbound_state().store);
+        !responder.has_route_changes()
+            || self
+                .load_admission
+                .try_admit(&node.context, slot, store, responder.get_state())
+                .unwrap_or_else(|reason| {
+                    node.pending_closes.push((node.sessions[slot].id, reason));
+                    false
+                })
     }
 
     /// Wakes a session whose route window may have opened (E9).

@@ -13,6 +13,7 @@ use super::delivery_reports::DeliveryReports;
 use super::denials::{Denials, forward_denial};
 use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
+use super::load_admission::LoadAdmission;
 use super::origin::OriginTracks;
 use super::route_window::RouteWindow;
 use crate::batch::Batch;
@@ -22,14 +23,15 @@ use crate::node::Node;
 use crate::requester::Requester;
 use crate::responder::Responder;
 use crate::routing::Router;
-use crate::session::Session;
+use crate::session::{HeartbeatNeed, Session};
 use crate::slot::{Slot, SlotTable};
 use crate::store::InboundChunk;
 use crate::store::TrackStore;
 use crate::timer::Timer;
 use crate::wire::{Edit, Hello, QueryBody, SessionMessage, TrackMessage};
 use crate::{
-    CloseCode, CloseReason, OriginId, PeerKind, PrefixSet, RelayConfig, SessionEvent, SessionId, Timestamp,
+    CloseCode, CloseReason, CpuLoad, OriginId, PeerKind, PrefixSet, RelayConfig, SessionEvent, SessionId,
+    Timestamp,
 };
 
 pub(super) struct Relay {
@@ -39,6 +41,7 @@ pub(super) struct Relay {
     pub is_transit_enabled: bool,
     pub router: Router,
     pub admission: Admission,
+    pub load_admission: LoadAdmission,
     pub denials: Denials,
     /// The one session with each neighbouring relay process.
     pub neighbours: BTreeMap<OriginId, SessionId>,
@@ -74,6 +77,7 @@ impl Relay {
             phase: Phase::Starting,
             is_transit_enabled: false,
             admission: Admission::default(),
+            load_admission: LoadAdmission::default(),
             neighbours: BTreeMap::new(),
             peak_neighbour_count: 0,
             hold_down_deadlines: BTreeMap::default(),
@@ -190,7 +194,10 @@ impl Relay {
 }
 
 impl Role for Relay {
-    fn handle_opened(&mut self, _node: &mut Node, session: SessionId) {
+    const IS_CLIENT: bool = false;
+
+    fn handle_opened(&mut self, node: &mut Node, session: SessionId) {
+        self.load_admission.open_session(node.now(), session);
         self.forwarder.open_session(session.into());
         self.route_windows.insert(session.into(), None);
     }
@@ -238,7 +245,10 @@ impl Role for Relay {
                     Edit::between(Scope::ANY, &PrefixSet::new(), &PrefixSet::all()),
                 )
             }
-            PeerKind::Subscriber => self.route_windows[session.into()] = Some(RouteWindow::default()),
+            PeerKind::Subscriber => {
+                self.route_windows[session.into()] = Some(RouteWindow::default());
+                self.load_admission.require_admission(session.into());
+            }
         }
         Ok(())
     }
@@ -273,6 +283,7 @@ impl Role for Relay {
             (SessionMessage::Handover, _) if session.get_peer().kind == PeerKind::Publisher => self
                 .forwarder
                 .set_publisher_handover(id.into(), Some(node.now() + node.timers().close_timeout)),
+            (SessionMessage::HasFallback, false) => self.load_admission.mark_fallback(id.into()),
             (SessionMessage::Leaf(is_leaf), true) => self.origin_tracks.leaves.set_leaf(id, is_leaf),
             (SessionMessage::Pause(pause), true) => {
                 self.forwarder.handle_pause(&mut node.context, id.into(), &pause)
@@ -389,6 +400,9 @@ impl Role for Relay {
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
         self.origin_tracks.expired_publishers.check_message(slot, &message)?;
+        if let TrackMessage::Resume(_) = message {
+            self.load_admission.mark_resuming(slot);
+        }
         self.denials.handle_message(context, &mut self.forwarder, slot, message)
     }
 
@@ -397,6 +411,11 @@ impl Role for Relay {
             window.handle_ack(context.now, bytes_read);
         }
         self.wake_route_changes(context, slot);
+        self.load_admission.handle_ack(context.now, slot, bytes_read);
+    }
+
+    fn handle_cpu_load(&mut self, node: &mut Node, load: CpuLoad) {
+        self.load_admission.handle_cpu_load(&mut node.context, load, &mut node.pending_closes);
     }
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
@@ -462,6 +481,7 @@ impl Role for Relay {
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.unsent_messages.remove(&session.id);
         self.admission.remove_session(&mut node.context, session.id);
+        self.load_admission.close_session(session.id.into());
         self.denials.remove_session(session.id.into());
         self.forget_session_load(&mut node.context, session.id);
         self.seek_allowances.remove(&session.id);
@@ -500,6 +520,27 @@ impl Role for Relay {
 
     fn handle_local_stall(&mut self, context: &Context, pause: Duration) {
         self.recalls.handle_local_stall(context, self.origin, pause);
+    }
+
+    #[inline]
+    fn get_heartbeat_need(&self, node: &Node, session: &Session) -> HeartbeatNeed {
+        let slot = Slot::from(session.id);
+        match session.get_peer().kind {
+            // A drain waits for each peer's `ACK`.
+            _ if matches!(self.phase, Phase::Draining(..)) => HeartbeatNeed::Failover,
+            PeerKind::Subscriber
+                if self.forwarder.get_fan_out()[slot].get_state().get_interest().is_empty() =>
+            {
+                HeartbeatNeed::Idle
+            }
+            PeerKind::Subscriber if node.sessions.is_dense() => HeartbeatNeed::Cleanup,
+            PeerKind::Publisher
+                if self.forwarder.get_inbound_state().fan_in[slot].get_state().count_routes() == 0 =>
+            {
+                HeartbeatNeed::Idle
+            }
+            _ => HeartbeatNeed::Failover,
+        }
     }
 
     /// An intermittent link keeps its session for longer: a new session and its repairs may need

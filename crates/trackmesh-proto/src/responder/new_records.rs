@@ -105,12 +105,13 @@ impl Responder {
 
     #[inline]
     fn schedule_flush(&mut self, context: &mut Context, class: Class, records: &NewRecords) {
-        let waiting_bytes =
-            self.scheduler.add_waiting_record(records.payload_bytes as usize, records.has_group_start);
-        if class == Class::Live && waiting_bytes < MAX_BATCH_BYTES {
-            context.deferred.push(self.slot);
-        } else {
+        let waiting_bytes = self.scheduler.add_waiting_record(records.payload_bytes as usize);
+        if class != Class::Live || waiting_bytes >= MAX_BATCH_BYTES {
             context.urgent.push(self.slot);
+        } else if records.has_group_start {
+            context.deferred.push_group_start(self.slot);
+        } else {
+            context.deferred.push(self.slot);
         }
     }
 }

@@ -15,9 +15,6 @@ use super::backlog_trend::BacklogTrend;
 use super::cursor_flags::CursorFlags;
 use crate::store::EntryId;
 
-/// The payload of one packet. A smaller write costs about as much CPU time.
-const PACKET_BYTES: usize = 1400;
-
 /// A session that has had a backlog for this long may rank its cursors.
 const RANKING_DELAY: Duration = Duration::from_millis(50);
 /// A ranked cursor that is not served for this long is starved (D16).
@@ -115,8 +112,6 @@ pub(super) struct Scheduler {
     virtual_times: [u64; 4],
     /// Payload that has arrived since the session last had nothing to send.
     waiting_bytes: usize,
-    /// Whether that payload starts a group.
-    has_group_start: bool,
 }
 
 impl Scheduler {
@@ -280,15 +275,9 @@ impl Scheduler {
 
     /// Counts a record that waits to be written, and returns the payload that now waits.
     #[inline]
-    pub fn add_waiting_record(&mut self, payload_bytes: usize, is_group_start: bool) -> usize {
-        self.has_group_start |= is_group_start;
+    pub fn add_waiting_record(&mut self, payload_bytes: usize) -> usize {
         self.waiting_bytes += payload_bytes;
         self.waiting_bytes
-    }
-
-    /// Returns whether the waiting records fill no packet, and start no group that a join could need.
-    pub fn may_skip_flush(&self) -> bool {
-        self.waiting_bytes < PACKET_BYTES && !self.has_group_start
     }
 
     #[inline]
@@ -334,7 +323,6 @@ impl Scheduler {
     pub fn reset_shares(&mut self) {
         self.backlog_trend.clear();
         self.is_ranking = false;
-        (self.virtual_times, self.waiting_bytes, self.has_group_start, self.saturated_at) =
-            Default::default();
+        (self.virtual_times, self.waiting_bytes, self.saturated_at) = Default::default();
     }
 }

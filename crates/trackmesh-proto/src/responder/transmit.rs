@@ -29,10 +29,6 @@ pub(crate) enum RouteChanges {
 }
 
 impl Responder {
-    pub fn may_skip_flush(&self) -> bool {
-        self.scheduler.may_skip_flush()
-    }
-
     /// Returns whether records wait, other than small ones for the next flush of a session that keeps up.
     #[inline]
     pub fn has_queued_records(&self) -> bool {

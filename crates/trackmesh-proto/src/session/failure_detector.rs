@@ -18,7 +18,11 @@ pub(crate) struct FailureDetector {
     last_ack_at: Timestamp,
     /// A value of `bytes_sent`, and when it had that value.
     probe: (u64, Timestamp),
+    /// The same before the last output.
+    last_output: (u64, Timestamp),
     last_round_trip_at: Timestamp,
+    /// Earlier silence does not count, because the peer was allowed a longer interval.
+    silence_start: Timestamp,
 }
 
 impl FailureDetector {
@@ -30,7 +34,9 @@ impl FailureDetector {
             last_progress_at: now,
             last_ack_at: now,
             probe: (0, now),
+            last_output: (0, now),
             last_round_trip_at: now,
+            silence_start: now,
         }
     }
 
@@ -57,6 +63,9 @@ impl FailureDetector {
         if self.bytes_acknowledged == self.bytes_sent {
             self.last_progress_at = now;
         }
+        if byte_count > 0 {
+            self.last_output = (self.bytes_sent, now);
+        }
         self.bytes_sent += byte_count as u64;
     }
 
@@ -78,7 +87,11 @@ impl FailureDetector {
             self.get_send_progress(now, heartbeat_interval)
         };
         if bytes_read > self.probe.0 {
-            self.last_round_trip_at = std::mem::replace(&mut self.probe, (self.bytes_sent, now)).1;
+            let (_, sent_after) = std::mem::replace(&mut self.probe, (self.bytes_sent, now));
+            self.last_round_trip_at = self.last_round_trip_at.max(sent_after);
+        }
+        if bytes_read > self.last_output.0 {
+            self.last_round_trip_at = self.last_round_trip_at.max(self.last_output.1);
         }
         (self.bytes_acknowledged, self.last_ack_at) = (bytes_read, now);
         Ok(())
@@ -87,7 +100,7 @@ impl FailureDetector {
     /// Returns the time for which the next `ACK` is overdue.
     #[inline]
     pub fn get_ack_delay(&self, now: Timestamp, heartbeat_interval: Duration) -> Duration {
-        now.duration_since(self.last_ack_at + heartbeat_interval)
+        now.duration_since(self.last_ack_at.max(self.silence_start) + heartbeat_interval)
     }
 
     /// Returns `last_progress_at`, advanced by the time for which the next `ACK` is overdue. On a
@@ -97,10 +110,22 @@ impl FailureDetector {
         now.min(self.last_progress_at + overdue.min(MAX_ACK_DELAY))
     }
 
+    /// Follows a request for an interval that is shorter by `reduction`. The peer counts as last heard at `time`, unless
+    /// that would postpone a timeout.
+    pub fn expect_ack(&mut self, time: Timestamp, reduction: Duration) {
+        self.silence_start = time.min(self.last_ack_at.max(self.silence_start) + reduction);
+        self.last_progress_at = self.last_progress_at.max(self.silence_start);
+    }
+
+    /// Returns the time since the last input.
+    pub fn get_silence(&self, now: Timestamp) -> Duration {
+        now.duration_since(self.last_input_at.max(self.silence_start))
+    }
+
     /// Excludes `duration`, in which this end was not running or reading, from the peer's silence (L2).
     pub fn discount_local_stall(&mut self, now: Timestamp, duration: Duration) {
-        self.last_input_at = now.min(self.last_input_at + duration);
-        self.last_progress_at = now.min(self.last_progress_at + duration);
+        self.last_input_at = now.min(self.last_input_at.max(self.silence_start) + duration);
+        self.last_progress_at = now.min(self.last_progress_at.max(self.silence_start) + duration);
     }
 
     /// Returns when the peer was last known to work, and the close code if it does not recover.
@@ -111,6 +136,7 @@ impl FailureDetector {
         } else {
             self.last_input_at
         };
+        let since = since.max(self.silence_start);
         let is_still_sending = self.last_input_at > since + 2 * heartbeat_interval;
         (since, if is_still_sending { CloseCode::SendTimeout } else { CloseCode::ReceiveTimeout })
     }

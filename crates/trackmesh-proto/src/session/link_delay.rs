@@ -108,6 +108,12 @@ impl LinkDelay {
         is_due.then(|| self.build_clock(now, record_bytes_sent))
     }
 
+    /// Returns whether a delay has been measured, or is the last that either end has reported.
+    #[inline]
+    pub fn has_delay(&self) -> bool {
+        self.inbound > 0 || self.outbound > 0 || self.reported.1 > 0
+    }
+
     /// Returns whether a `CLOCK` is to end the batch. One that follows a heartbeat misses the peak delay of a keyframe.
     #[inline]
     pub fn is_after_burst(&self, record_bytes_sent: u64) -> bool {

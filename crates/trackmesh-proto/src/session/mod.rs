@@ -2,6 +2,7 @@
 
 mod backlog;
 mod failure_detector;
+mod heartbeats;
 mod link_delay;
 mod link_share;
 mod send_window;
@@ -9,6 +10,8 @@ mod table;
 
 use self::backlog::Backlog;
 pub(crate) use self::failure_detector::FailureDetector;
+pub(crate) use self::heartbeats::HeartbeatNeed;
+use self::heartbeats::{Heartbeats, MAX_HEARTBEAT_INTERVAL};
 use self::link_delay::LinkDelay;
 pub(crate) use self::link_share::LinkShares;
 use self::send_window::{Progress, SendWindow};
@@ -20,8 +23,6 @@ use std::time::Duration;
 
 /// The cost of a link that neither end has configured.
 const DEFAULT_LINK_COST: u32 = 10;
-/// Bounds how long a silent peer can keep its session.
-const MAX_PEER_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct Session {
@@ -32,8 +33,7 @@ pub(crate) struct Session {
     /// That of the peer's current token, on a relay.
     pub token_identity: Option<Box<TokenIdentity>>,
     pub has_sent_hello: bool,
-    /// That of this end's `HELLO`. The peer relies on it after a reload too (L1).
-    pub announced_heartbeat_interval: Option<Duration>,
+    pub heartbeats: Heartbeats,
     /// The highest `max_entries` that the peer has been told. Its messages may cross a lower one (E10).
     pub max_announced_entries: usize,
     pub opened_at: Timestamp,
@@ -48,7 +48,6 @@ pub(crate) struct Session {
     pub bytes_read: u64,
     pub control_bytes_read: u64,
     pub control_bytes_sent: u64,
-    pub last_output_at: Timestamp,
     pub detector: FailureDetector,
     pub link_delay: LinkDelay,
     /// The last `LINK_LAG`, and when it arrived.
@@ -61,9 +60,10 @@ pub(crate) struct Session {
     pub is_usable: bool,
     /// Whether a client keeps it only in case its other sessions fail (L5).
     pub is_standby: bool,
+    /// That of a `RETRY_AFTER`, which applies to the next `CLOSE`.
+    pub retry_after: Option<Duration>,
     /// Whether the peer has sent `CLOSE`.
     pub is_closed_by_peer: bool,
-    pub is_ack_due: bool,
     /// Whether the driver has been told that there is output.
     pub is_writable: bool,
 }
@@ -72,11 +72,11 @@ impl Session {
     pub fn new(now: Timestamp, id: SessionId, options: SessionOptions) -> Self {
         Self {
             id,
+            heartbeats: Heartbeats::new(options.is_dialler),
             options,
             peer: None,
             token_identity: None,
             has_sent_hello: false,
-            announced_heartbeat_interval: None,
             max_announced_entries: 0,
             opened_at: now,
             partial_input: Vec::new(),
@@ -86,7 +86,6 @@ impl Session {
             bytes_read: 0,
             control_bytes_read: 0,
             control_bytes_sent: 0,
-            last_output_at: now,
             detector: FailureDetector::new(now),
             link_delay: LinkDelay::default(),
             reported_lag: (Duration::ZERO, now),
@@ -96,8 +95,8 @@ impl Session {
             shares: LinkShares::default(),
             is_usable: true,
             is_standby: false,
+            retry_after: None,
             is_closed_by_peer: false,
-            is_ack_due: false,
             is_writable: false,
         }
     }
@@ -110,7 +109,19 @@ impl Session {
     /// Returns the longer of the two ends' heartbeat intervals (L1).
     pub fn get_heartbeat_interval(&self, timers: &Timers) -> Duration {
         let peer_interval = self.peer.as_ref().and_then(|peer| peer.heartbeat_interval).unwrap_or_default();
-        peer_interval.min(MAX_PEER_HEARTBEAT_INTERVAL).max(timers.heartbeat_interval)
+        peer_interval.min(MAX_HEARTBEAT_INTERVAL).max(timers.heartbeat_interval)
+    }
+
+    /// Returns the longest time between two `ACK`s of a working peer.
+    #[inline]
+    pub fn get_expected_interval(&self, timers: &Timers) -> Duration {
+        self.get_heartbeat_interval(timers).max(self.heartbeats.get_local_request())
+    }
+
+    /// Returns whether either direction has a queue, which the peer can follow only with frequent `ACK`s (L6, L7).
+    #[inline]
+    pub fn has_link_delay(&self, now: Timestamp, timers: &Timers) -> bool {
+        self.link_delay.has_delay() || self.get_ack_delay(now, timers) > 0
     }
 
     #[inline]
@@ -126,7 +137,7 @@ impl Session {
     /// longer than the last `CLOCK` (L6).
     #[inline]
     pub fn get_ack_delay(&self, now: Timestamp, timers: &Timers) -> u8 {
-        let interval = self.get_heartbeat_interval(timers);
+        let interval = self.get_expected_interval(timers);
         let delay = self
             .detector
             .get_ack_delay(now, interval)

@@ -14,7 +14,16 @@ pub(crate) struct SessionTable {
     open_count: usize,
 }
 
+/// With more sessions, heartbeats are a noticeable part of a thread's work. The lower value lets small simulated meshes reach that.
+const MAX_SPARSE_SESSIONS: usize = if cfg!(feature = "small-slices") { 3 } else { 64 };
+
 impl SessionTable {
+    /// Returns whether there are enough sessions to make cheaper heartbeats worth a later detection (L1).
+    #[inline]
+    pub fn is_dense(&self) -> bool {
+        self.open_count > MAX_SPARSE_SESSIONS
+    }
+
     pub fn len(&self) -> usize {
         self.open_count
     }

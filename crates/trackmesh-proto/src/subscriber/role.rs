@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::engine::{Engine, Role};
 use crate::node::Node;
 use crate::requester::Requester;
-use crate::session::{Session, SessionTable};
+use crate::session::{HeartbeatNeed, Session, SessionTable};
 use crate::slot::Slot;
 use crate::store::InboundChunk;
 use crate::store::{TrackId, TrackStore};
@@ -486,7 +486,14 @@ impl<C: Consumer> Role for Receiver<C> {
     }
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
+        self.client.check_standbys(node);
         self.client.probe_standbys(node);
+    }
+
+    #[inline]
+    fn get_heartbeat_need(&self, node: &Node, session: &Session) -> HeartbeatNeed {
+        let has_interest = !(self.interest.requested.is_empty() && self.interest.applied.is_empty());
+        self.client.get_heartbeat_need(node, session, has_interest)
     }
 
     fn handle_stall(&mut self, node: &mut Node, session: SessionId, start: Timestamp) {

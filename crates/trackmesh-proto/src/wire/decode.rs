@@ -92,6 +92,13 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::Lag => {
             Message::Session(SessionMessage::Lag { scope: reader.read_scope()?, delay: reader.read_u8()? })
         }
+        MessageType::HeartbeatInterval => {
+            Message::Session(SessionMessage::HeartbeatInterval(reader.read_duration("interval")?))
+        }
+        MessageType::RetryAfter => {
+            Message::Session(SessionMessage::RetryAfter(reader.read_duration("delay")?))
+        }
+        MessageType::HasFallback => Message::Session(SessionMessage::HasFallback),
         MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),
         MessageType::Handover => Message::Session(SessionMessage::Handover),
         MessageType::Yield => Message::Session(SessionMessage::Yield { source_id: reader.read_u64()? }),

@@ -149,6 +149,15 @@ impl SessionMessage<'_> {
                 body.push(*delay);
                 MessageType::Lag
             }
+            Self::HeartbeatInterval(interval) => {
+                body.write_duration(*interval);
+                MessageType::HeartbeatInterval
+            }
+            Self::RetryAfter(delay) => {
+                body.write_duration(*delay);
+                MessageType::RetryAfter
+            }
+            Self::HasFallback => MessageType::HasFallback,
             Self::LinkLag(lag) => {
                 body.write_duration(*lag);
                 MessageType::LinkLag

@@ -22,6 +22,7 @@ const MAX_SHARE_PREFIXES: u8 = 9;
 const REPORTS_DRAINS: u8 = 10;
 const ACCEPTS_TOKEN_REFUSAL: u8 = 11;
 const IS_EDGE: u8 = 12;
+const ACCEPTS_HEARTBEAT_INTERVAL: u8 = 16;
 
 /// The first message in each direction.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -53,6 +54,8 @@ pub struct Hello {
     pub accepts_token_refusal: bool,
     /// Whether a relay gets only the origins in its filter (R10). It is `None` if the relay serves no filter.
     pub is_edge: Option<bool>,
+    /// Whether the sender handles `HEARTBEAT_INTERVAL` (L1).
+    pub accepts_heartbeat_interval: bool,
     pub parameters: Parameters,
 }
 
@@ -78,6 +81,7 @@ impl Hello {
             reports_drains: false,
             accepts_token_refusal: false,
             is_edge: None,
+            accepts_heartbeat_interval: false,
             parameters,
         }
     }
@@ -109,6 +113,12 @@ impl Hello {
         write_parameter(body, REPORTS_DRAINS, self.reports_drains.then_some(()), |_, ()| {});
         write_parameter(body, ACCEPTS_TOKEN_REFUSAL, self.accepts_token_refusal.then_some(()), |_, ()| {});
         write_parameter(body, IS_EDGE, self.is_edge.map(u8::from), Vec::push);
+        write_parameter(
+            body,
+            ACCEPTS_HEARTBEAT_INTERVAL,
+            self.accepts_heartbeat_interval.then_some(()),
+            |_, ()| {},
+        );
         self.parameters.encode(body);
     }
 
@@ -139,6 +149,7 @@ impl Hello {
                 REPORTS_DRAINS => hello.reports_drains = true,
                 ACCEPTS_TOKEN_REFUSAL => hello.accepts_token_refusal = true,
                 IS_EDGE => hello.is_edge = Some(value.read_bool("is_edge")?),
+                ACCEPTS_HEARTBEAT_INTERVAL => hello.accepts_heartbeat_interval = true,
                 _ => return Ok(false),
             }
             Ok(true)

@@ -67,6 +67,9 @@ pub(super) enum MessageType {
     LinkLag = 0x5a,
     Split = 0x5b,
     Overdue = 0x5f,
+    HeartbeatInterval = 0x60,
+    RetryAfter = 0x61,
+    HasFallback = 0x62,
     PublishGrant = 0x68,
     TokenRefused = 0x69,
     Leaf = 0x6c,
@@ -129,6 +132,12 @@ pub enum SessionMessage<'a> {
     },
     /// Requests an immediate `Ack`.
     Ping,
+    /// The receiver may send `Ack` this rarely. Zero is its own interval (L1).
+    HeartbeatInterval(Duration),
+    /// Precedes a `Close`, and is its [`CloseReason::retry_after`].
+    RetryAfter(Duration),
+    /// Precedes a subscriber's first edit, if it has a working session with another relay (L9).
+    HasFallback,
     /// Renews a client's token.
     Token(Token),
     /// Answers `Token`, and is a marker that cuts the client's interest sets to these prefixes.

@@ -129,6 +129,8 @@ define_table_parser!(fn parse_limits -> Limits as LimitSettings {
     cache_bytes: usize,
     #[serde(deserialize_with = "parse_byte_size")]
     max_group_bytes: usize,
+    #[serde(deserialize_with = "parse_byte_size")]
+    max_output_bytes_per_second: usize,
 });
 
 pub(super) struct ConfigFile<'a> {

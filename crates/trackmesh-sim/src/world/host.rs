@@ -246,6 +246,7 @@ impl World {
         } else if let Some(Thread { monitor, times, .. }) = thread {
             let is_short_of_cpu = monitor.detect_shortage(clock, || Some(*times));
             endpoint.set_cpu_shortage(clock, if is_relay { is_short_of_cpu } else { monitor.is_saturated() });
+            endpoint.set_cpu_load(monitor.get_load());
         }
     }
 

@@ -37,22 +37,18 @@ fn measure_writes(subscriber_count: usize, pattern: TrackPattern) -> (usize, Dur
 
 #[test]
 fn relay_with_many_sessions_combines_writes_that_are_smaller_than_a_packet() {
-    let (write_count, longest_gap) = measure_writes(20, THIN);
+    let (write_count, longest_gap) = measure_writes(100, THIN);
     assert!(
-        write_count <= 90 && longest_gap <= millis(16),
+        write_count <= 110 && longest_gap <= millis(18),
         "{write_count} writes, up to {longest_gap:?} apart"
     );
 }
 
 #[test]
-fn full_packets_group_starts_and_few_sessions_are_written_at_every_flush() {
-    let cases = [
-        (20, TrackPattern { frame_bytes: 1_400, ..THIN }),
-        (20, TrackPattern { group_frames: 1, ..THIN }),
-        (5, THIN),
-    ];
+fn full_packets_and_few_sessions_are_written_at_once() {
+    let cases = [(20, TrackPattern { frame_bytes: 1_400, ..THIN }), (2, THIN)];
     for (index, (subscriber_count, pattern)) in cases.into_iter().enumerate() {
         let (write_count, _) = measure_writes(subscriber_count, pattern);
-        assert!(write_count >= 240, "{write_count} writes in case {index}");
+        assert!(write_count >= 500, "{write_count} writes in case {index}");
     }
 }

@@ -1,0 +1,46 @@
+//! When a client needs the heartbeats of a standby session (L1, L5).
+
+use std::time::Duration;
+
+use super::{Client, Link};
+use crate::node::Node;
+use crate::session::{HeartbeatNeed, Session};
+
+/// An active session whose heartbeat is this late may soon fail.
+const SUSPICION_DELAY: Duration = Duration::from_millis(50);
+
+impl Client {
+    /// `has_work` is whether the application has anything for an active session to carry.
+    #[inline]
+    pub fn get_heartbeat_need(&self, node: &Node, session: &Session, has_work: bool) -> HeartbeatNeed {
+        let is_needed = match session.is_standby {
+            true => self.may_fail_over(node),
+            false => has_work,
+        };
+        if is_needed || self.is_renewing() { HeartbeatNeed::Failover } else { HeartbeatNeed::Idle }
+    }
+
+    /// Checks all standby sessions at once if one may soon be needed. One at a time, each that has failed would add a timeout.
+    pub fn check_standbys(&self, node: &mut Node) {
+        if self.may_fail_over(node) {
+            self.links
+                .iter()
+                .filter(|link| !link.is_active())
+                .for_each(|link| node.context.urgent.push(link.slot));
+        }
+    }
+
+    fn may_fail_over(&self, node: &Node) -> bool {
+        let is_lagging = |link: &Link| {
+            link.is_active()
+                // Lag from a shortage of CPU must not add heartbeats to relays that may share it.
+                && !node.sessions[link.slot].peer_health.is_short_of_cpu
+                && (link.lag.has_queue(node.now()) || self.overloads.has_reports(link.relay_index))
+        };
+        self.links.iter().any(is_lagging)
+            || self.primary.and_then(|slot| node.sessions.get(slot)).is_none_or(|session| {
+                let max_silence = session.get_expected_interval(node.timers()) + SUSPICION_DELAY;
+                !session.is_working() || session.detector.get_silence(node.now()) > max_silence
+            })
+    }
+}

@@ -1,0 +1,120 @@
+use super::*;
+use crate::cpu_monitor::SAMPLE_INTERVAL;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// A driver that wakes in each millisecond.
+struct Driver {
+    queue: FlushQueue,
+    /// For each session, the arrival of its oldest unwritten frame, and the bytes since.
+    unwritten: Vec<Option<(Timestamp, usize)>>,
+}
+
+#[derive(Debug, Default)]
+struct Totals {
+    write_count: usize,
+    max_burst_length: usize,
+    max_delay: Duration,
+}
+
+impl Driver {
+    fn new(session_count: usize, is_link: bool) -> Self {
+        let mut queue = FlushQueue::new(Timestamp::ZERO);
+        (0..session_count).for_each(|index| queue.open_session(Slot(index as u32), is_link));
+        Self { queue, unwritten: vec![None; session_count] }
+    }
+
+    fn add_samples(&mut self, sample_count: usize, run_ratio: f32, host_busy_ratio: f32) {
+        for _ in 0..sample_count {
+            let sampled_at = self.queue.now + SAMPLE_INTERVAL;
+            self.queue.set_time(sampled_at);
+            self.queue.set_cpu_load(CpuLoad { sampled_at, run_ratio, wait_ratio: 0.0, host_busy_ratio });
+        }
+    }
+
+    /// Gives all sessions a frame of `frame_bytes` every `interval_ms` for 2 s, and returns the totals of the last second.
+    fn run(&mut self, interval_ms: usize, frame_bytes: usize, push: fn(&mut FlushQueue, Slot)) -> Totals {
+        let (mut totals, mut writable) = (Totals::default(), SlotQueue::default());
+        for time_ms in 0..2_000 {
+            if time_ms == 1_000 {
+                totals = Totals::default();
+            }
+            let (now, old_count) = (self.queue.now + MILLISECOND, totals.write_count);
+            self.queue.set_time(now);
+            for index in (0..self.unwritten.len()).filter(|_| time_ms % interval_ms == 0) {
+                self.unwritten[index].get_or_insert((now, 0)).1 += frame_bytes;
+                push(&mut self.queue, Slot(index as u32));
+            }
+            while let Some(slot) = {
+                if self.queue.needs_flush() {
+                    self.queue.flush_sessions(&Timers::default(), &mut writable);
+                }
+                writable.pop()
+            } {
+                let (arrival, byte_count) = self.unwritten[slot.index()].take().unwrap();
+                self.queue.handle_write(slot, byte_count);
+                totals.write_count += 1;
+                totals.max_delay = totals.max_delay.max(now.duration_since(arrival));
+            }
+            totals.max_burst_length = totals.max_burst_length.max(totals.write_count - old_count);
+        }
+        totals
+    }
+}
+
+#[test]
+fn sparse_frames_and_full_packets_are_written_at_once() {
+    for (session_count, interval_ms, frame_bytes) in [(1, 2, 100), (100, 125, 100), (20, 2, 12_500)] {
+        let totals = Driver::new(session_count, false).run(interval_ms, frame_bytes, FlushQueue::push);
+        assert_eq!(totals.max_delay, Duration::ZERO, "{session_count} sessions");
+    }
+}
+
+#[test]
+fn small_frames_beyond_the_budget_wait_until_they_fill_a_packet() {
+    let totals = Driver::new(100, false).run(1, 500, FlushQueue::push);
+    assert!(totals.write_count <= 40_000 && totals.max_delay <= 4 * MILLISECOND, "{totals:?}");
+}
+
+#[test]
+fn busy_thread_or_host_spreads_few_writes_over_the_longest_delay() {
+    for (run_ratio, host_busy_ratio) in [(0.95, 0.0), (0.05, 0.9)] {
+        let mut driver = Driver::new(4_000, false);
+        driver.add_samples(3, run_ratio, host_busy_ratio);
+        let totals = driver.run(20, 100, FlushQueue::push);
+        assert!(totals.write_count <= 4_000 * 26 && totals.max_delay <= MAX_SUBSCRIBER_DELAY, "{totals:?}");
+        assert!(totals.max_burst_length <= 500, "{totals:?}");
+
+        driver.add_samples(20, 0.1, 0.1);
+        assert!(driver.run(20, 100, FlushQueue::push).max_delay <= LINK_DELAY);
+    }
+}
+
+#[test]
+fn load_delays_neither_links_nor_the_group_starts_of_joins() {
+    let push_for_join: fn(&mut FlushQueue, Slot) = |queue, slot| {
+        queue.handle_edit(slot);
+        queue.push_group_start(slot);
+    };
+    let cases = [
+        (true, FlushQueue::push as fn(&mut FlushQueue, Slot), LINK_DELAY),
+        (true, FlushQueue::push_group_start, GROUP_START_DELAY),
+        (false, push_for_join, GROUP_START_DELAY),
+        (false, FlushQueue::push_group_start, MAX_SUBSCRIBER_DELAY),
+    ];
+    for (index, (is_link, push, max_delay)) in cases.into_iter().enumerate() {
+        let mut driver = Driver::new(50, is_link);
+        driver.add_samples(3, 1.0, 1.0);
+        let totals = driver.run(2, 100, push);
+        assert!((max_delay / 2..=max_delay).contains(&totals.max_delay), "case {index}: {totals:?}");
+    }
+}
+
+#[test]
+fn other_write_ends_the_wait() {
+    let (mut queue, mut writable) = (Driver::new(1, false).queue, SlotQueue::default());
+    queue.push(Slot(0));
+    queue.handle_write(Slot(0), 100);
+    assert_eq!(queue.flush_sessions(&Timers::default(), &mut writable), None);
+    assert_eq!(writable.pop(), None);
+}

@@ -1,0 +1,121 @@
+//! Each session has the heartbeats that its ends need, and is checked when it is used (L1).
+
+use std::time::Duration;
+
+use trackmesh_proto::PeerKind;
+
+use crate::common::*;
+use crate::grid::*;
+
+const TRACK: &str = "/league/cam";
+
+/// Returns `N` edges of one origin, and a subscriber of all of them that has been receiving a track for `duration`.
+fn start_viewer<const N: usize>(
+    simulation: &mut Simulation,
+    duration: Duration,
+) -> Result<([NodeId; N], NodeId, TrackId)> {
+    let world = &mut simulation.world;
+    let origin = world.add_relay("origin");
+    let edges = std::array::from_fn(|index| world.add_relay(&format!("edge-{index}")));
+    edges.iter().for_each(|edge| world.add_link(*edge, origin, LinkConfig::default()));
+    let (publisher, viewer) =
+        (world.add_publisher("publisher", &[origin]), world.add_subscriber("viewer", &edges));
+    simulation.set_interest(viewer, &[TRACK]);
+    simulation.run_for(seconds(2))?;
+    let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(duration)?;
+    Ok((edges, viewer, track))
+}
+
+/// Returns the writes of each `[sender, receiver]` in 20 s.
+fn count_writes<const N: usize>(world: &mut World, directions: [[NodeId; 2]; N]) -> [usize; N] {
+    let mut counts = [0; N];
+    for _ in 0..2_000 {
+        let old_totals = directions.map(|[sender, receiver]| world.get_written_bytes(sender, receiver));
+        world.run_for(millis(10));
+        for (index, [sender, receiver]) in directions.into_iter().enumerate() {
+            counts[index] += usize::from(world.get_written_bytes(sender, receiver) > old_totals[index]);
+        }
+    }
+    counts
+}
+
+#[test]
+fn unused_sessions_have_a_heartbeat_every_four_seconds() {
+    let world = &mut World::new(1);
+    let relays @ [first, second] = add_chain(world, LinkConfig::default());
+    let [idle, viewer] = ["idle", "viewer"].map(|name| world.add_subscriber(name, &relays));
+    let publisher = world.add_publisher("publisher", &relays);
+    request_interest(world, viewer, &[TRACK]);
+    world.run_for(seconds(3));
+
+    for (client, relay) in [(idle, first), (idle, second), (viewer, second), (publisher, second)] {
+        let counts = count_writes(world, [[client, relay], [relay, client]]);
+        assert!(counts.iter().all(|count| (5..=6).contains(count)), "{counts:?}");
+    }
+    assert!(count_writes(world, [[viewer, first], [first, viewer]]).iter().all(|count| *count >= 80));
+
+    // A relay with many sessions needs fewer heartbeats of its viewers too.
+    (0..64).for_each(|index| _ = world.add_subscriber(&format!("idle-{index}"), &[first]));
+    world.run_for(seconds(1));
+    let [viewer_count, relay_count] = count_writes(world, [[viewer, first], [first, viewer]]);
+    assert!(viewer_count <= 28 && relay_count >= 80, "{viewer_count} and {relay_count} writes");
+    assert_eq!(world.sum_relay_counter("sessions_unusable"), 0);
+}
+
+#[test]
+fn peer_of_an_earlier_version_gets_every_heartbeat_and_no_request() {
+    let world = &mut World::new(1);
+    let relay = world.add_relay("relay");
+    let peer = add_raw_peer(world, relay, encode_hello(PeerKind::Subscriber));
+    world.run_for(millis(100));
+    let written_bytes = world.get_written_bytes(relay, peer);
+    world.run_for(seconds(1));
+    // Each `ACK` has 3 bytes.
+    assert_eq!(world.get_written_bytes(relay, peer) - written_bytes, 4 * 3);
+}
+
+#[test]
+fn standby_that_has_failed_with_the_active_relay_adds_no_whole_timeout() {
+    run_cases((0..5_000).step_by(230), |simulation, &phase_ms| {
+        let ([active, standby, _], viewer, track) = start_viewer(simulation, millis(2_000 + phase_ms))?;
+        simulation.begin_faults();
+        [active, standby].into_iter().for_each(|relay| simulation.world.pause_node(relay));
+        simulation.run_for(seconds(3))?;
+        check_at_most("the stall", get_max_delay(simulation, viewer, track), millis(1_100))
+    });
+}
+
+#[test]
+fn first_edit_of_an_idle_session_finds_a_silent_relay_within_the_unusable_timeout() {
+    run_cases([0, 1_000, 3_000], |simulation, &silence_ms| {
+        let (edges @ [silent, _], ..) = start_viewer(simulation, Duration::ZERO)?;
+        let viewer = simulation.world.add_subscriber("idle", &edges);
+        simulation.run_for(millis(4_300))?;
+        simulation.begin_faults();
+        simulation.world.pause_node(silent);
+        simulation.run_for(millis(silence_ms))?;
+        simulation.set_interest(viewer, &[TRACK]);
+        simulation.run_for(millis(750))?;
+        ensure!(count_frames(simulation, viewer) > 0, "the viewer has no frame");
+        Ok(())
+    });
+}
+
+#[test]
+fn relay_closes_a_silent_subscriber_within_one_close_timeout_of_its_missed_heartbeat() {
+    run_cases((0..5_000).step_by(700), |simulation, &phase_ms| {
+        let (edges, viewer, _) = start_viewer::<2>(simulation, millis(2_000 + phase_ms))?;
+        simulation.begin_faults();
+        simulation.world.power_off_node(viewer);
+        for (edge, duration) in edges.into_iter().zip([millis(2_010), millis(3_750)]) {
+            simulation.run_for(duration)?;
+            check_at_most(
+                "closed sessions",
+                1,
+                simulation.world.get_metrics(edge).closes["receive_timeout"],
+            )?;
+        }
+        Ok(())
+    });
+}

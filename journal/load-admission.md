@@ -1,0 +1,40 @@
+# Admission by load
+
+## Problem
+
+6,000 viewers of 3 Mbit/s joined a one-core edge within 100 ms, which is 2.4 times what it can send. It refused nobody, and all were 6 to 8 s late, with 6,006 gaps.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Refuse `HELLO` while the CPU is busy | The sessions were open and idle before the kick-off. A standby costs nearly nothing, and must be there for a failover. |
+| Refuse interest above a utilization | A sample takes 250 ms, and all 6,000 were in by then. And 14,900 viewers of 5 kB/s also take a whole core with no loss, because writes grow as they become rarer. |
+| Admit all, then close the newest | A viewer that has had frames is owed the rest. |
+| Keep refused sessions open, in a queue | It needs no second handshake, but needs a new event in every client to avoid a silent black screen. A close already reaches the application, and activates the fallback, in old clients too. |
+
+## Decision
+
+Demand and capacity are in bytes per second. A subscriber's demand is the rate of its first tracks, and later its acknowledged throughput. Capacity is throughput
+divided by the share of the time in which the thread was runnable, with each write counted as at least 8 KiB. Subscribers get 90% of it.
+
+Without a busy sample the limit is 2 Gbit/s, or twice the throughput. Those beyond it wait without routes, and each sample admits more, as in a slow start.
+So a burst that fits is delayed by a few samples and not refused. A relay refuses only while it is busy and sends over 1 Gbit/s, so noise alone refuses nobody.
+`max_output_bytes_per_second` covers a network interface, whose limit the relay cannot see.
+
+The relay spreads retries at 100 a second over up to 30 s, which bounds their handshakes at about 2% of a core.
+
+## Wrong guesses
+
+| Estimate of the capacity | Result on the load above |
+|---|---|
+| The highest recent sample | It followed the best moment of a busy machine: 2,500 were admitted in the end, with 153 gaps. |
+| A mean, with 4 KiB added for each write, because a busy relay would make fewer | It does not: viewers that keep up get a write every 40 ms, and new joins starve. 3,019 were admitted, with 477 gaps. |
+
+Measured throughput is too low for a session that lags, which admits more. While the relay is busy, one measurement therefore lowers a demand by at most a 16th.
+
+## Limits
+
+- Viewers that were admitted on a light track can all switch to a heavy one, and are not shed.
+- Many light viewers are limited only by `max_sessions`. They get later frames, not gaps.
+- A client of an earlier version takes the code for an unknown one, and redials within a second.
