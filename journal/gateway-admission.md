@@ -60,3 +60,6 @@ The WebSocket delay had another cause. A client that was late with its `ClientHe
 | Refusing before the handshake whenever the gateway is full | Encoders could not be told from viewers. 80 handshakes a second on each worker remain, and the addresses of recent encoders skip the queue. |
 
 A first-time encoder can still wait behind a storm at a full gateway. The queue is per worker, so one that has an expensive encoder refuses viewers while others have room; a retry reaches another.
+
+When 1,600 admitted viewers rose to 3 Mbit/s on two cores of a busy machine, 806 were closed within 4 s and 188 more in the next 16 s. The first 100 got 99.9% of their frames, with a p99 of 570 ms (one run).
+Each worker judges alone, so the later ones may have been closed while the other had room.

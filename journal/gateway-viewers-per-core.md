@@ -42,11 +42,14 @@ version took 0.33 cores against 0.48 on WebTransport, and 0.18 against 0.32 on W
 
 The library applies no max age to a group whose write is blocked. With a send window of 256 KiB to 2 MiB, old groups filled the window and the newest could not pass them, which moq-relay's 10 MB only postpones.
 The group's task now resets it after the viewer's max age, and shares the cached payload, so the window can be 16 MiB at no cost. The gateway reads a subscription's updates for that.
+Twenty stock WebSocket viewers on links of a third of their rate now take 119 MiB in all, where they took 250 MiB, and a 16 Mbit/s viewer at 150 ms beside 2,100 idle sessions gets 600 of 600 frames, where it got 119 (one run each).
+I did not measure the delay of the web player behind a slow link again.
 I rejected a priority gate in front of QMux's queue: a stream that waits for its own flow control would block the others.
 
 ## Listings
 
 A cursor of the library copies every route, which cost a viewer 25 MiB beside 20,000 broadcasts. Viewers with the same root and grant now share one cursor, one log of changes and one encoded snapshot.
+The first viewer now costs about 40 MiB, and each further one 0.3 MiB (from one run each of 14 and 42 viewers). A listing that the gateway's directory fed, without a cursor, would remove the first figure.
 One log for the whole gateway would have woken every viewer at every change, whatever its grant.
 
 ## A regression
