@@ -97,6 +97,8 @@ together, sending after every track:
 | short, `/clips/N` | 0.25 µs | 0.17 µs | 28 KB | `/clips` |
 | short, `/clip-N` | 4.6 µs | 4.3 µs | 32 MB | 576 |
 
+Edges no longer hold every origin; see [origin filters](origin-filters.md).
+
 ## Batching
 
 The first version had no output timer, on the guess that building messages from state would batch
