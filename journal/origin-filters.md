@@ -26,13 +26,13 @@ Seed 1, computation free, every frame checked. Counts are deterministic. "After"
 | Region crash, with 60,000 tracks at 2,000 origins | 930 | 48 | 42 |
 
 - With 60,000 tracks, an edge's heap fell from 2.4 to 0.3 MB, and the largest from 43 to 19 MB. The 10,000 relays take 14 GB to simulate; 20 hubs were not run at that size.
-- The last frame after a crash came at the same time as before in 17 of 18 cases with 300 relays, and 16 ms later in one.
+- The last frame after a crash came within 2 ms of its earlier time in 17 of 18 cases with 300 relays, and 16 ms later in one.
 - After a hub's restart it came at 235 ms against 136 in this run, and at 136 against 198 with 500 relays. The likely cause is a move from the previous event that is still in flight. That was not confirmed.
 - The changes were not simulated one by one. A prototype gave, for the cold start: filters alone 1,070 MB, pulled claims alone 2,093, and both with stubs 332.
   It pulled every claim on a short link. Here a link pushes 2 KB a second, so that a single new match or a cold join needs no further round trip.
 
 Real processes: 400 relays that are all origins, 8 hubs, 1,600 viewers, on one 32-core machine, three alternating runs. The base already has the work budget and pulled claims.
-The host withheld about a third of the CPU, so the times say only that the filter's round trip is within the noise.
+The cores waited 200 to 280 s for their host, beside 600 s of work, so the times say only that the filter's round trip is within the noise.
 
 | | Control MB | Upstream changes | Black screen p99, ms | Relay CPU, s | Runs with a violation |
 |---|---|---|---|---|--:|
@@ -64,7 +64,7 @@ R9 needs paths through edges although nothing is unreachable, so a penalty promo
 
 ## What the tests found
 
-The most useful check was temporary: it made every relay with a client an edge, and ran the 630 cheap scenarios. Ten failed, and the new scenarios and the seeds found the rest.
+The most useful check was temporary: it made every relay with a client an edge, and ran the 630 cheap scenarios. Nine of the existing ones failed, and the new scenarios and the seeds found the rest.
 
 | Failure | Cause |
 |---|---|
