@@ -8,18 +8,25 @@ use std::io;
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use nix::libc::{self, sock_filter, sock_fprog};
-use nix::sys::socket::setsockopt;
-use nix::sys::socket::sockopt::AttachReusePortCbpf;
 use ring::rand::{SecureRandom, SystemRandom};
 use web_transport_moq::noq::{ConnectionId, ConnectionIdGenerator};
 
-/// One byte selects the worker.
-pub(crate) const MAX_WORKERS: usize = 256;
+/// One byte selects the worker. Only Linux can steer packets.
+pub(crate) const MAX_WORKERS: usize = if cfg!(target_os = "linux") { 256 } else { 1 };
 const ID_BYTES: usize = 8;
 
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn attach_steering(_socket: &UdpSocket, _worker_count: usize) -> io::Result<()> {
+    Ok(())
+}
+
 /// Attaches the rule to the `SO_REUSEPORT` group of `socket`, which has `worker_count` sockets.
+#[cfg(target_os = "linux")]
 pub(crate) fn attach_steering(socket: &UdpSocket, worker_count: usize) -> io::Result<()> {
+    use nix::libc::{self, sock_filter, sock_fprog};
+    use nix::sys::socket::setsockopt;
+    use nix::sys::socket::sockopt::AttachReusePortCbpf;
+
     let build = |code: u32, k: u32| sock_filter { code: code as u16, jt: 0, jf: 0, k };
     let load_byte = |offset| build(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, offset);
     let [reduce, finish] = [
@@ -57,7 +64,7 @@ impl ConnectionIdGenerator for WorkerIdGenerator {
     }
 }
 
-#[cfg(test)]
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
     use crate::listeners::bind_udp_sockets;
