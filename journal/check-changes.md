@@ -196,3 +196,43 @@ After this review, the round trip again requires every frame, and `has_missed_ba
 | `continuity.rs` | Stricter: `check_outage` also reads a frame of each group. |
 | `drain_after_new_epoch.py`, the cases' ports, `wire.rs`, `tokens.rs` | New variants and shared set-up. No assertion changed. |
 | `denials.rs` and `missed_tracks.rs` (d37ce601) | They follow the new type of `denied_prefixes`. No assertion changed. |
+
+## Changes from a244c1b to 08ff601c
+
+An independent model reviewer, which wrote none of them, read every change to an existing check, and ran nothing. The verdicts are model-labelled.
+
+### Less strict
+
+| Change | Was the old check wrong? | What is now accepted |
+|---|---|---|
+| `flushing.rs` (46df65d9) | It described the removed timer, but also bounded the delay of a client's frames. | Combined writes: 100 subscribers, 110 writes and 18 ms between two, where it had 20, 90 and 16 ms. Immediate writes: 2 subscribers instead of 5, and the case of group starts is gone, although the remaining cases need 500 writes instead of 240. With the unit tests of `FlushTimer` went the bound on the longest wait. This file tests neither the documented 4 ms for a group start nor the 40 ms under load. |
+| `allocations_are_linear_in_the_epochs_of_a_path` (44c364ec) | Its workload became impossible for one source, but not for several. | Only the case of 200 epochs of one path is still concurrent. Those of 1,024 epochs, four origins and 100 paths have one running epoch for each origin and path. In them a watcher may see a path leave and return at every epoch, where it had to get exactly two events. |
+| The saved scenarios of bugs 234, 256, 633 and 638 (503fc28b) | No. They were expected failures, and now must pass. | Their files are unchanged, but their workload is not: a new epoch ends the running one, so none has three concurrent epochs. They show no fix. Bug 638 has a new expected failure with two sources. Bug 633 left the known issues without a diagnosis. That of 256 runs one seed again, although 7cb7b24a found that it needs about 60 schedules to fail. |
+| Oracle: a new epoch ends the running one of its source (503fc28b) | It follows the new rule S1. | The rules are the same, and the ended epoch must arrive whole. But each seed that starts a path twice at one publisher has less traffic, and no longer has concurrent epochs there. `needless-gap-727429` failed with this rule, and passes only because later commits changed its schedule (`one-running-epoch.md`). That loss has no known-issues row and no expected failure. |
+| `--ci` omits the cases of open bugs (af45866c) | No. | 36 cases left CI. They could pass or fail, so CI loses only the detection of a failed set-up, a crash of the script or a timeout. The case of 568, which the previous review returned to CI, is among them. That of 254 is fixed and has no `!`; a simulator test covers it. |
+| `.ci/stages.sh` (af45866c) | No. | A stage fails only through its `.failed` file, and `wait` ignores exit statuses. If `taskset` fails, or a group's shell is killed, its stages do not run and CI passes. |
+| The gateway's `closes_viewers_that_were_admitted_while_idle` (d5e8e39f, 64f4c200) | No, but the mechanism changed. | Its successor does not assert that the utilization ends below `OVERLOAD_UTILIZATION`. It has three initial counts instead of one, and must keep at least 340 viewers instead of 301. |
+| The example `control_plane` (5bb0f5e7) | Yes: P3 holds only when no edit is in flight. | Agreement at any of the samples in one more second, instead of at the first. CI does not run the example. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `.ci/run` (af45866c, bb507735) | As strict, apart from the two rows above: the same lints, tests, seeds, profiles and promise cases. Real-time stages have 6 to 12 cores and run side by side. `--no-fail-fast` only reports more. |
+| `e2e/gateway/run.sh` and `package.json` | As strict: the same command. |
+| Random topologies: `transit_cost` (6d291f68) | As strict. A quarter of the relays become edges with filters, where they had cost 0. The draws, and so the faults of each seed, are the same, and the oracle has no exemption for an edge. |
+| Simulated hosts (37697464, 35a1778d, 4b5589a6) | Stricter: an iteration costs the greater of the old estimate and its counted work, and input arrives between slices. A restarted process has a new CPU monitor, as a real one does. |
+| The scenario of bug 713 (6bc47507) | Stricter: the unchanged file must pass. |
+| `large_unpark`, and the other two changed tests of `epoch_counts` | As strict: each epoch has its own source, so all still run at once. |
+| Routing: `random.rs` and `network.rs` | Stricter. Each seed keeps its faults and assertions, odd seeds take one step at a time, and each also runs with edges. Those added runs check reachability, but not shortest paths or that no timer remains. The counters that must be reached are summed over both runs. |
+| Routing: `claims.rs` and `wire.rs`; `tests/wire.rs` | As strict. They follow new signatures and fields, and the unknown types moved to numbers that are still unused. |
+| The relay's `io/tests.rs` (31c6dedd, 2191c318) | As strict. The two tests of turns keep their bounds in `turn_queue.rs`, and that of a full socket moved to the transport. The test of the removed pool became one of real clients whose sessions move between threads. |
+| The replay checker | Stricter: `relay_crashed` is a violation. The dense histogram has the same buckets, and the other changes only add measurements. |
+| The replayer samples only links while a trace plays (89d47688) | As strict: clients' sessions were checked only after its end. |
+| `merges_the_partial_reports_of_two_hosts` | Stricter: it also checks the phases. |
+| `writes_valid_trace_at_any_size` | As strict: it omits only the new cup final, which has its own tests. |
+| `certificates.rs` | As strict: the proof is tested with the handshake that relays now use. |
+| The gateway's `approaches_the_target_without_closing_a_viewer` and `lite/wire.rs` | Stricter: the same bounds with delayed costs and a wider range of them, and more decoded fields. |
+| `track_start.rs`, `listeners.rs`, `lossy_path.rs`, `session_script.rs` | As strict: new signatures and fields. Scripted peers always send a `shortage_distance` of 0. |
+| Renames in the oracle and the promise check (081f37a6) | As strict: no rule changed. |
+| Other test files, and `cases.txt` | Additions only. The new `backup_replaces_a_stall_during_an_outage_of_the_only_relay` skips its continuity check if an uplink cut ends the backup as `lost`. |
