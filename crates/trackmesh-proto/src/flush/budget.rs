@@ -22,6 +22,10 @@ const MAX_RUNNABLE_RATIO: f32 = 0.65;
 const LOAD_GAIN: f32 = 1.0;
 const MAX_LOAD_DECREASE: f32 = 0.05;
 const MAX_LOAD_INCREASE: f32 = 0.5;
+/// A thread at full load that is runnable for more than the end of this range stretches its delays. Below the start, it reverts that.
+const SATURATED_RATIOS: Range<f32> = 0.75..0.9;
+const MAX_STRETCH_FACTOR: f32 = 5.0;
+const STRETCH_MULTIPLIERS: Range<f32> = 0.9..1.5;
 /// The host's load rises from 0 to 1 between these utilizations of its cores.
 const HOST_BUSY_RATIOS: Range<f32> = 0.25..0.6;
 /// The weight of one sample in that utilization.
@@ -32,6 +36,7 @@ const HOST_SAMPLE_WEIGHT: f32 = 0.5;
 pub(super) struct WriteBudget {
     thread_load: f32,
     host_busy_ratio: f32,
+    stretch_factor: f32,
     /// The factor that the load applies to the rates and the capacity.
     scale: f32,
     /// In tokens per second.
@@ -43,7 +48,15 @@ pub(super) struct WriteBudget {
 impl Default for WriteBudget {
     fn default() -> Self {
         let (thread_load, host_busy_ratio, refilled_at) = Default::default();
-        Self { thread_load, host_busy_ratio, scale: 1.0, rate: BASE_RATE, tokens: CAPACITY, refilled_at }
+        Self {
+            thread_load,
+            host_busy_ratio,
+            stretch_factor: 1.0,
+            scale: 1.0,
+            rate: BASE_RATE,
+            tokens: CAPACITY,
+            refilled_at,
+        }
     }
 }
 
@@ -52,6 +65,11 @@ impl WriteBudget {
     pub fn get_load(&self) -> f32 {
         let Range { start, end } = HOST_BUSY_RATIOS;
         ((self.host_busy_ratio - start) / (end - start)).clamp(self.thread_load, 1.0)
+    }
+
+    /// Returns 1, or more while the thread cannot make even the writes of full load.
+    pub fn get_stretch_factor(&self) -> f32 {
+        self.stretch_factor
     }
 
     /// Sets the rate until the next call to at least `min_rate` tokens per second.
@@ -91,7 +109,13 @@ impl WriteBudget {
     }
 
     pub fn handle_cpu_load(&mut self, sample: CpuLoad) {
-        let change = LOAD_GAIN * ((sample.run_ratio + sample.wait_ratio) / MAX_RUNNABLE_RATIO).log2();
+        let runnable_ratio = sample.run_ratio + sample.wait_ratio;
+        if runnable_ratio < SATURATED_RATIOS.start {
+            self.stretch_factor = (self.stretch_factor * STRETCH_MULTIPLIERS.start).max(1.0);
+        } else if runnable_ratio > SATURATED_RATIOS.end && self.thread_load == 1.0 {
+            self.stretch_factor = (self.stretch_factor * STRETCH_MULTIPLIERS.end).min(MAX_STRETCH_FACTOR);
+        }
+        let change = LOAD_GAIN * (runnable_ratio / MAX_RUNNABLE_RATIO).log2();
         self.thread_load =
             (self.thread_load + change.clamp(-MAX_LOAD_DECREASE, MAX_LOAD_INCREASE)).clamp(0.0, 1.0);
         self.host_busy_ratio += HOST_SAMPLE_WEIGHT * (sample.host_busy_ratio - self.host_busy_ratio);

@@ -18,8 +18,8 @@ use crate::{CpuLoad, Timers, Timestamp};
 const GROUP_START_DELAY: Duration = Duration::from_millis(4);
 const LINK_DELAY: Duration = Duration::from_millis(16);
 const MAX_SUBSCRIBER_DELAY: Duration = Duration::from_millis(40);
-/// Group starts wait this long for each session that has one, which bounds their writes at 25,000 a second.
-const GROUP_START_INTERVAL: Duration = Duration::from_micros(40);
+/// Group starts, and the subscribers of a saturated thread, wait this long for each waiting session: 25,000 writes a second.
+const WRITE_INTERVAL: Duration = Duration::from_micros(40);
 /// A group that starts this soon after a subscriber's edit may have been the newest at that edit.
 const JOIN_DURATION: Duration = Duration::from_millis(250);
 /// The writes that share one wake-up, if that many sessions wait.
@@ -239,13 +239,20 @@ impl FlushQueue {
 
     fn get_max_delay(&self, timers: &Timers, class: FlushClass) -> Duration {
         let delay = match class {
-            FlushClass::GroupStart => (GROUP_START_INTERVAL * self.counts[class as usize] as u32)
-                .clamp(GROUP_START_DELAY, LINK_DELAY),
+            FlushClass::GroupStart => {
+                (WRITE_INTERVAL * self.counts[class as usize] as u32).clamp(GROUP_START_DELAY, LINK_DELAY)
+            }
             FlushClass::Link => LINK_DELAY,
             FlushClass::Subscriber => {
                 LINK_DELAY + (MAX_SUBSCRIBER_DELAY - LINK_DELAY).mul_f32(self.budget.get_load())
             }
         };
-        delay.min(timers.get_max_flush_delay())
+        let delay = delay.min(timers.get_max_flush_delay());
+        if class != FlushClass::Subscriber {
+            return delay;
+        }
+        // Writes would otherwise take all the time that handshakes and joins need.
+        let stretched_delay = delay.mul_f32(self.budget.get_stretch_factor());
+        stretched_delay.min(WRITE_INTERVAL * self.counts[class as usize] as u32).max(delay)
     }
 }

@@ -78,7 +78,7 @@ fn small_frames_beyond_the_budget_wait_until_they_fill_a_packet() {
 
 #[test]
 fn busy_thread_or_host_spreads_few_writes_over_the_longest_delay() {
-    for (run_ratio, host_busy_ratio) in [(0.95, 0.0), (0.05, 0.9)] {
+    for (run_ratio, host_busy_ratio) in [(0.89, 0.0), (0.05, 0.9)] {
         let mut driver = Driver::new(4_000, false);
         driver.add_samples(3, run_ratio, host_busy_ratio);
         let totals = driver.run(20, 100, FlushQueue::push);
@@ -117,4 +117,15 @@ fn other_write_ends_the_wait() {
     queue.handle_write(Slot(0), 100);
     assert_eq!(queue.flush_sessions(&Timers::default(), &mut writable), None);
     assert_eq!(writable.pop(), None);
+}
+
+#[test]
+fn saturated_thread_stretches_the_delay_only_of_thousands_of_subscribers() {
+    for (session_count, max_write_count, max_delay_ms) in [(500, 13_000, 40), (10_000, 55_000, 200)] {
+        let mut driver = Driver::new(session_count, false);
+        driver.add_samples(8, 1.0, 0.0);
+        let totals = driver.run(20, 100, FlushQueue::push);
+        assert!(totals.write_count <= max_write_count, "{totals:?}");
+        assert!(totals.max_delay <= (max_delay_ms + 1) * MILLISECOND, "{totals:?}");
+    }
 }
