@@ -6,10 +6,13 @@ use std::io::{Read, Seek};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use trackmesh_proto::{CpuMonitor, Endpoint, ThreadTimes, Timestamp};
+use trackmesh_proto::{CpuLoad, CpuMonitor, Endpoint, ThreadTimes, Timestamp};
 
 /// It includes the cores that the affinity mask excludes.
 static HOST_CORE_COUNT: LazyLock<usize> = LazyLock::new(count_host_cores);
+
+/// Workers that are busier have no capacity for a backlog.
+const MAX_WORKER_LOAD: f32 = 0.9;
 
 thread_local! {
     /// The kernel counts for each thread, and a task may migrate between two calls. All endpoints on one thread
@@ -22,10 +25,12 @@ thread_local! {
 ///
 /// A driver calls this whenever it wakes, before it passes input or a timeout to `endpoint`. It needs no timer, and
 /// reads two files at most every 250 ms. Without Linux's `/proc`, the endpoint notices only its late timers.
-pub fn report_cpu_shortage(endpoint: &mut impl Endpoint, now: Timestamp) {
-    let is_short_of_cpu = detect_cpu_shortage(now);
-    endpoint.set_cpu_shortage(now, is_short_of_cpu);
-    report_cpu_load(endpoint);
+///
+/// `worker_load` is the busy share of all the workers that the thread may start, and replaces its own if it is higher.
+pub fn report_cpu_shortage(endpoint: &mut impl Endpoint, now: Timestamp, worker_load: f32) {
+    endpoint.set_cpu_shortage(now, detect_cpu_shortage(now) || worker_load > MAX_WORKER_LOAD);
+    let load = MONITOR.with_borrow(|(monitor, _)| monitor.get_load());
+    endpoint.set_cpu_load(CpuLoad { run_ratio: load.run_ratio.max(worker_load - load.wait_ratio), ..load });
 }
 
 /// Like [`report_cpu_shortage`], for a client. It reports only [`CpuMonitor::is_saturated`].

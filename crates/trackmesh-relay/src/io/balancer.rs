@@ -20,6 +20,8 @@ const MAX_WORKER_LOAD: f64 = 0.75;
 const WORKER_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// The time constant of the loads. It exceeds a flush interval, within which they vary.
 const SMOOTHING_DURATION: Duration = Duration::from_millis(60);
+/// The time constant of the load that the state machine is told, whose own samples last 250 ms.
+const MEAN_LOAD_DURATION: Duration = Duration::from_millis(150);
 /// A shard that is closer to its share than this keeps its sessions.
 const MIN_IMBALANCE: f64 = 0.08;
 
@@ -48,6 +50,8 @@ pub(super) struct Balancer {
     last_sample: (Timestamp, BusyTimes),
     protocol_load: f64,
     shard_loads: Vec<f64>,
+    /// The mean over `max_worker_count` workers, so it nears 1 only when none can be added.
+    pub mean_worker_load: f64,
     placement_count: usize,
 }
 
@@ -66,7 +70,8 @@ impl Balancer {
     pub fn add_sample(&mut self, now: Timestamp, times: BusyTimes) -> usize {
         let (previous_time, previous) = std::mem::replace(&mut self.last_sample, (now, times));
         let (interval, times) = (now.duration_since(previous_time), &self.last_sample.1);
-        let weight = 1.0 - (-interval.div_duration_f64(SMOOTHING_DURATION)).exp();
+        let compute_weight = |time_constant| 1.0 - (-interval.div_duration_f64(time_constant)).exp();
+        let weight = compute_weight(SMOOTHING_DURATION);
         let update_load = |load: &mut f64, busy_duration: Duration| {
             // `min` also replaces the NaN of an empty interval, whose weight is 0.
             *load += weight * (busy_duration.div_duration_f64(interval).min(1.0) - *load);
@@ -76,6 +81,8 @@ impl Balancer {
         for (index, (load, time)) in self.shard_loads.iter_mut().zip(&times.shards).enumerate() {
             update_load(load, time.saturating_sub(previous.shards.get(index).copied().unwrap_or_default()));
         }
+        let mean_load = self.shard_loads[1..].iter().sum::<f64>() / self.max_worker_count.max(1) as f64;
+        self.mean_worker_load += compute_weight(MEAN_LOAD_DURATION) * (mean_load - self.mean_worker_load);
         let needed_count = self.count_needed_workers();
         if needed_count >= self.worker_count || now >= self.last_needed_at + WORKER_HOLD_DURATION {
             (self.worker_count, self.last_needed_at) = (needed_count, now);
@@ -210,6 +217,16 @@ mod tests {
             assert_eq!(model.run_load(10_000, 0.4, socket_load), 0);
             model.run_load(3_000, 0.1, 0.1);
             assert_eq!(model.session_counts[0], SESSION_COUNT);
+        }
+    }
+
+    #[test]
+    fn mean_worker_load_nears_one_only_when_no_worker_can_be_added() {
+        for (max_worker_count, expected) in [(0, 0.0), (2, 1.0), (10, 0.4)] {
+            let mut model = Model::new(max_worker_count);
+            model.run_load(3_000, 0.1, 4.0);
+            let load = model.balancer.mean_worker_load;
+            assert!((load - expected).abs() < 0.05, "{max_worker_count} workers: {load}");
         }
     }
 

@@ -68,7 +68,7 @@ impl ProtocolThread {
     /// Returns how long the thread may sleep, unless it is notified.
     pub fn run_round(&mut self, scheduler: &mut Scheduler) -> Duration {
         let now = read_clock();
-        report_cpu_shortage(&mut scheduler.core, now);
+        report_cpu_shortage(&mut scheduler.core, now, self.balancer.mean_worker_load as f32);
         let favours_output = scheduler.core.is_evicting_unsent_records();
         scheduler.shards.iter_mut().for_each(|shard| shard.favours_output = favours_output);
         self.start_barrier(scheduler, now);
