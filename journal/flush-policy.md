@@ -30,6 +30,18 @@ A token bucket of writes, and a queue with a deadline for the rest (`docs/archit
 **The scheduling delay was a wrong guess** for the host's load. Its median was 28 to 71 µs for a wake-up on an idle machine, and 71 to 89 µs on one that was 60% busy.
 The first prototype had only a rate, adjusted between 25 and 50,000 writes a second. One slow sample took it to the bottom, from where it needed seconds to recover.
 
+## A saturated thread
+
+14,900 viewers on one core cannot get a write every 40 ms. The excess waited in the driver's queue, and took the time of handshakes. The delay of subscribers therefore
+stretches up to fivefold while the thread is runnable for over 90% of the time, but not below 25,000 writes a second. In one run of each on a busy machine,
+delivery p99 fell from 690 and 810 ms to 270 and 200 ms, before and after a restart. The restart lost no track in place of 5,068. A fix of the driver alone also ended that loss.
+
+## Open
+
+With a busy host alone the delay stays at 40 ms. A cup final with 20,000 viewers on 32 cores then keeps the machine over 80% busy, and cached joins have a p99 of 76 ms (`client-cost.md`).
+Letting the host's utilization stretch the delay too is the next experiment; T17's delivery bound leaves about 40 ms for it.
+The final policy has not been timed beside the peers (T11), or on the match night of the table above.
+
 ## The earlier policy: a timer
 
 `match-night --relays 200 --tracks 30000 --duration 8s` on 32 otherwise idle cores, three seeds. The

@@ -42,3 +42,15 @@ The design that we would try: a link is idle while neither end has interest on i
 had a routing change for 2 s. A failure then makes every relay that it affects check all its links at once, and not one for each step of the interest.
 
 `report_health` still visits every session at each heartbeat. That was 1.5% of an idle relay's profile with 14,900 sessions.
+
+## Results
+
+`edge_sessions.py sessions=14900 fps=25 cores=1` on a busy 32-core machine, one run of each. They guide, and are no benchmark.
+
+| | Before | After |
+|---|---|---|
+| Idle, in cores | 0.98, which is saturation | 0.31 to 0.36, or 21 to 24 µs a second for a session |
+| A restart | Thousands of tracks `lost` in earlier runs | No loss, and a resume p99 of 5.9 s |
+
+T20's 15 µs is missed. The idle profile is flat, and half of it is the kernel: one exchange of heartbeats costs about 85 µs with cold caches on that machine.
+The next steps are a longer interval, which needs another way to find half-open sessions, and one shared timer for the expiry of tokens, which now has one for each session and second.

@@ -33,8 +33,14 @@ The relay spreads retries at 100 a second over up to 30 s, which bounds their ha
 
 Measured throughput is too low for a session that lags, which admits more. While the relay is busy, one measurement therefore lowers a demand by at most a 16th.
 
+## Result
+
+In one run on a busy machine, the edge admitted 2,669 of the 6,000 within 5 s, and sent them 7.8 Gbit/s with no gap and a delivery p99 of 410 ms. Its peak was 9.1 Gbit/s.
+It admitted 102 more after 22 s. Each of those got one gap, for the expired groups since its edit, so the script still counts losses.
+
 ## Limits
 
+- A subscriber that is admitted late is sent the retained groups since its edit, which is a burst for a relay that is nearly full.
 - Viewers that were admitted on a light track can all switch to a heavy one, and are not shed.
 - Many light viewers are limited only by `max_sessions`. They get later frames, not gaps.
 - A client of an earlier version takes the code for an unknown one, and redials within a second.
