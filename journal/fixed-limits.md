@@ -13,7 +13,7 @@ A user cannot set these and rarely meets them, so the manual omits them. `messag
 
 | Limit | Value |
 |---|---|
-| Time from `accept` to `HELLO` | 5 s; 500 ms while the relay cannot accept more connections |
+| Time from `accept` to `HELLO` | 5 s; 500 ms while the relay has been unable to accept connections for 250 ms |
 | Connections between `accept` and `HELLO` | 4,096, or half the descriptor limit. They do not count toward `max_sessions`. |
 | Descriptors | The hard `RLIMIT_NOFILE`, to which the relay raises the soft limit. A session takes one. |
 | Unused resume cursors of one session | 2 MiB from a client and 64 MiB from a relay. Older ones are dropped, which costs only bandwidth. |

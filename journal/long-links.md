@@ -23,9 +23,12 @@ first megabyte. If 40% of a buffer is in flight, and the buffer is at the autotu
 
 | 250 ms, default settings | Delivered | Delivery p99 | Log |
 |---|--:|--:|---|
-| `a244c1b` | 85 Mbit/s | 10 s | none |
+| `a244c1b`, in an earlier run | 85 Mbit/s | 10 s | none |
 | With `CAP_NET_ADMIN` | **1,000 of 1,000 Mbit/s** | 140 ms | `tcp_rmem`, once, while the first backlog drained |
 | Without it, and `wmem_max` of 4 MiB | 160 of 400 Mbit/s | 10 s | `tcp_wmem` |
+
+**A burst must not enlarge the send buffer.** The table was measured when it grew at once. On a 200 Mbit/s, 100 ms link, one 18 MB listing then raised the p99 of the small joins beside it from 130 to 330 ms, probably because the
+4 MiB limit had kept BBR's start-up phase from overflowing the queue. The buffer now grows only after 1.5 s of unbroken backlog, and that p99 is 130 ms again. The 250 ms runs have not been repeated with this delay.
 
 Not solved: the window scale is fixed at the TCP handshake, from the larger of `tcp_rmem` and `rmem_max`. With 6 MiB it allows a window of 8 MiB, or
 270 Mbit/s at 250 ms, whatever the buffer. The relay logs the setting in that case too.

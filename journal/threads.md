@@ -152,7 +152,25 @@ A saturated protocol thread now spends 2% of its time in the kernel. The price i
 flushes more often.
 
 **Video was bound by the copy.** The protocol thread copied every cached byte into a batch, which limited a hub to about 3 GB/s. A run of 2 KiB or more now goes to the worker as a reference to its
-segment (`SharedRuns`), and the worker assembles the batch.
+segment (`SharedRuns`), and the worker assembles the batch. With 11,000 video viewers on 8 cores, who ask for about 6.9 GB/s, in three runs whose stolen CPU time fell from much to none:
+
+| | GB/s | µs per frame |
+|---|--:|--:|
+| The protocol thread copies | 1.3, 1.5, 2.5 | 37.9, 35.5, 24.6 |
+| **Workers copy** | 2.8, 4.0, 7.9 | 29.6, 25.1, 17.4 |
+| Workers seal straight from the segment, one record for each run (not kept) | 2.8, 4.0, 7.4 | 27.0, 22.8, 17.2 |
+
+No run met T9's times: the third was still draining the backlog of its start. The protocol thread was still at 0.9 to 1.0 cores. In one profile of an overload, `estimate_lag` and its
+look-ups in the log led it. Sealing from the segment saved 1 to 9% with workers, and 0 to 2% on one core. It needs a second write path, and is worth trying again when workers own responders.
+
+Also tried: a worker that sleeps for the rest of 200 µs after each burst, so that nobody need wake it. It changed CPU per frame by −1 to +4%, and was not kept.
+
+**With busy loops on 30% of each of 5 cores** and 1,500 viewers, delivery p99 was 3,452, 71 and 57 ms, against 5,000, 2,962 and 161 ms at `a244c1b`, and black-screen p99 was 2,776, 75 and 46 ms against 5,000, 2,620 and 101.
+Those are the same three runs, and the newer build also has the pull of live records and the flush budget. Overload was run only with video, above, and before the fix of the moves below.
+
+An idle relay with one link has 1.3 MiB of anonymous memory, against 1.0 at `a244c1b`, and no more threads.
+
+**The state machine is told the workers' load.** The flush budget, admission and the notice of a CPU shortage take the protocol thread's load, or the mean over all permitted workers if that is higher. Its effect under load has not been measured.
 
 ### What went wrong
 
@@ -161,6 +179,9 @@ segment (`SharedRuns`), and the worker assembles the batch.
 - **Two threads on one core.** On a host whose other cores ran builds at the lowest priority, a 2-core edge used exactly 1.0 cores: without an idle core, Linux runs a woken thread on its waker's.
   The old workers spun, which hid that. A worker that finds itself on the protocol thread's core at a barrier now leaves it, by narrowing its affinity and restoring it. With 8,000 viewers,
   in three alternating runs: 1.6, 1.8 and 1.6 cores with a delivery p99 of 400, 150 and 360 ms, against 1.2, 1.1 and 1.0 cores with 810, 540 and 1,000 ms.
+- **Moves that starved sessions.** A move took the first sessions of the hash table, and put them at the end of another queue. Under overload the queue was longer than the time between two opposite moves, so the same sessions never
+  had a turn. We blamed the load driver for their timeouts, until their count in two runs, 1,057 and 1,074, matched the 1,024 of a move. A session now moves at most every 2 s, and arrives in the lane of replies.
+  The balancer's model test had no queues, and the test of moves had no overload.
 - **Opening a session took the protocol thread's lock.** Requests now wait in a queue, links first, and a round opens 16.
 
 ## Next: workers that own responders
