@@ -197,7 +197,7 @@ After this review, the round trip again requires every frame, and `has_missed_ba
 | `drain_after_new_epoch.py`, the cases' ports, `wire.rs`, `tokens.rs` | New variants and shared set-up. No assertion changed. |
 | `denials.rs` and `missed_tracks.rs` (d37ce601) | They follow the new type of `denied_prefixes`. No assertion changed. |
 
-## Changes from a244c1b to 08ff601c
+## Changes from a244c1b to 2a13ab4e
 
 An independent model reviewer, which wrote none of them, read every change to an existing check, and ran nothing. The verdicts are model-labelled.
 
@@ -205,7 +205,8 @@ An independent model reviewer, which wrote none of them, read every change to an
 
 | Change | Was the old check wrong? | What is now accepted |
 |---|---|---|
-| `flushing.rs` (46df65d9) | It described the removed timer, but also bounded the delay of a client's frames. | Combined writes: 100 subscribers, 110 writes and 18 ms between two, where it had 20, 90 and 16 ms. Immediate writes: 2 subscribers instead of 5, and the case of group starts is gone, although the remaining cases need 500 writes instead of 240. With the unit tests of `FlushTimer` went the bound on the longest wait. This file tests neither the documented 4 ms for a group start nor the 40 ms under load. |
+| `flushing.rs` (46df65d9) | It described the removed timer, but also bounded the delay of a client's frames. | Combined writes: 100 subscribers, 110 writes and 18 ms between two, where it had 20, 90 and 16 ms. Immediate writes: 2 subscribers instead of 5, and the case of group starts is gone, although the remaining cases need 500 writes instead of 240. Unit tests in `flush/tests.rs` replace those of `FlushTimer`, and bound the queue's delay for a group start, but no longer on a simulated relay. |
+| `busy_thread_or_host_spreads_few_writes_over_the_longest_delay` (7b702ee9) | No: the policy changed. | Its load fell from 0.95 to 0.89, just below the new threshold. Above that, its 4,000 subscribers may wait 160 ms instead of 40. A new test bounds 500 subscribers at 40 ms and 10,000 at 200 ms, with 1 ms of tolerance. |
 | `allocations_are_linear_in_the_epochs_of_a_path` (44c364ec) | Its workload became impossible for one source, but not for several. | Only the case of 200 epochs of one path is still concurrent. Those of 1,024 epochs, four origins and 100 paths have one running epoch for each origin and path. In them a watcher may see a path leave and return at every epoch, where it had to get exactly two events. |
 | The saved scenarios of bugs 234, 256, 633 and 638 (503fc28b) | No. They were expected failures, and now must pass. | Their files are unchanged, but their workload is not: a new epoch ends the running one, so none has three concurrent epochs. They show no fix. Bug 638 has a new expected failure with two sources. Bug 633 left the known issues without a diagnosis. That of 256 runs one seed again, although 7cb7b24a found that it needs about 60 schedules to fail. |
 | Oracle: a new epoch ends the running one of its source (503fc28b) | It follows the new rule S1. | The rules are the same, and the ended epoch must arrive whole. But each seed that starts a path twice at one publisher has less traffic, and no longer has concurrent epochs there. `needless-gap-727429` failed with this rule, and passes only because later commits changed its schedule (`one-running-epoch.md`). That loss has no known-issues row and no expected failure. |
@@ -234,5 +235,6 @@ An independent model reviewer, which wrote none of them, read every change to an
 | `certificates.rs` | As strict: the proof is tested with the handshake that relays now use. |
 | The gateway's `approaches_the_target_without_closing_a_viewer` and `lite/wire.rs` | Stricter: the same bounds with delayed costs and a wider range of them, and more decoded fields. |
 | `track_start.rs`, `listeners.rs`, `lossy_path.rs`, `session_script.rs` | As strict: new signatures and fields. Scripted peers always send a `shortage_distance` of 0. |
+| The gateway's tests of steering (c40d62a6) | As strict: they are skipped only outside Linux, where there is no steering. |
 | Renames in the oracle and the promise check (081f37a6) | As strict: no rule changed. |
 | Other test files, and `cases.txt` | Additions only. The new `backup_replaces_a_stall_during_an_outage_of_the_only_relay` skips its continuity check if an uplink cut ends the backup as `lost`. |
