@@ -96,6 +96,36 @@ fn scenario_late_start_701524_passes() {
     run_failing_scenarios(vec![load_failing_scenario("late-start-701524")]);
 }
 
+// Bug 258 is open.
+#[test]
+#[should_panic(expected = "the scenario of an open bug fails")]
+fn scenario_silent_switch_910907_passes() {
+    run_failing_scenarios(vec![load_failing_scenario("silent-switch-910907")]);
+}
+
+// Bug 259 is open.
+#[test]
+#[should_panic(expected = "the scenario of an open bug fails")]
+fn scenario_needless_switch_3000909_passes() {
+    run_failing_scenarios(vec![load_failing_scenario("needless-switch-3000909")]);
+}
+
+// Bug 260 is open.
+#[test]
+#[should_panic(expected = "the scenario of an open bug fails")]
+fn scenario_late_start_805287_passes() {
+    run_failing_scenarios(vec![load_failing_scenario("late-start-805287")]);
+}
+
+// Bug 256 showed with about one schedule of 60.
+#[test]
+fn scenario_late_join_731927_passes() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/late-join-731927.ron");
+    let scenario = Scenario::load_file(path.as_ref()).unwrap();
+    let report = run_scenarios(Vec::from_iter((0..300).map(|seed| Scenario { seed, ..scenario.clone() })));
+    assert!(report.failures.is_empty(), "{report}");
+}
+
 // A fetch races with the end of a hold, so the last action starts at several times.
 #[test]
 fn scenario_crossing_fetch_706017_passes() {
