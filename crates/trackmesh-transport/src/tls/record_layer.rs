@@ -36,6 +36,8 @@ pub struct RecordLayer {
     unopened: Vec<u8>,
     control_record_count: u8,
     partial_message: Vec<u8>,
+    /// Whether the peer has sent `close_notify`, after which no record is opened (RFC 8446, section 6.1).
+    is_input_closed: bool,
     /// Sent in place of `close_notify` after invalid input.
     fatal_alert: Option<AlertDescription>,
     /// The cipher's confidentiality limit, less the `KeyUpdate` itself.
@@ -58,6 +60,7 @@ impl RecordLayer {
             unopened,
             control_record_count: 0,
             partial_message: Vec::new(),
+            is_input_closed: false,
             fatal_alert: None,
             max_record_count,
             key_schedule: Box::new(key_schedule),
@@ -83,8 +86,9 @@ impl RecordLayer {
         self.sealing_key.seal_record(ContentType::Alert, &alert, output);
     }
 
+    /// Returns whether [`Self::open_records`] may have data or a close to report without new input.
     pub(crate) fn has_unopened(&self) -> bool {
-        !self.unopened.is_empty()
+        !self.unopened.is_empty() || self.is_input_closed
     }
 
     /// Returns the bytes that must precede the next received ones in the argument of [`Self::open_records`].
@@ -96,6 +100,9 @@ impl RecordLayer {
     /// Returns the length of the application data, which precedes any error. `close_notify` is
     /// [`io::ErrorKind::UnexpectedEof`].
     pub(crate) fn open_records(&mut self, mut input: &[u8], output: &mut [u8]) -> (usize, io::Result<()>) {
+        if self.is_input_closed {
+            return (0, Err(io::ErrorKind::UnexpectedEof.into()));
+        }
         let mut byte_count = 0;
         while let Some(length) = parse_record_length(input) {
             let result = match input.split_at_checked(length) {
@@ -197,6 +204,7 @@ impl RecordLayer {
     fn handle_error(&mut self, error: Error) -> io::Error {
         self.fatal_alert = match error {
             Error::AlertReceived(AlertDescription::CloseNotify) => {
+                self.is_input_closed = true;
                 return io::ErrorKind::UnexpectedEof.into();
             }
             Error::AlertReceived(_) => None,

@@ -159,6 +159,8 @@ fn reports_close_notify_after_the_data_in_both_directions() {
     let (plaintext, result) = pair.open_input(&input);
 
     assert_eq!((&plaintext[..], result.unwrap_err().kind()), (&b"last"[..], ErrorKind::UnexpectedEof));
+    assert!(pair.records.has_unopened(), "the next read does not report the close");
+    assert_eq!(pair.open_input(&[]).1.unwrap_err().kind(), ErrorKind::UnexpectedEof);
     let mut output = Vec::new();
     pair.records.seal_closing_alert(&mut output);
     pass_records(&mut pair.reference, &output).unwrap();
