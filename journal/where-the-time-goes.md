@@ -1,0 +1,164 @@
+# Where the time goes
+
+The question was how far the hub (T9), the cup final (T17, T19), restart waves (T18) and a 200-relay match night (T2) are from their targets and from the hardware's limits.
+I ran two series on a quiet 32-core AMD EPYC virtual machine, with default settings, TLS on and every frame checked. Each alternated with `a244c1b` three times, the baseline first. Every run is below; none was repeated.
+
+| Series | New commit | Loads |
+|---|---|---|
+| 1 | `46df65d` | T9 with small frames, T18 |
+| 2 | `3dfc255` | T9 with video, T17, T19, T2 |
+
+**The hypervisor took 14 to 30% of the CPU in six of the nine replays of series 2.** Those show behaviour on a host that loses CPU, and not the capacity of 32 cores.
+"Stolen" is the increase in `/proc/stat` during a command, in CPU seconds or as a share of 32 cores. Times are in ms.
+
+## Limits
+
+| Load | Limit, viewers | How it was counted | Reached |
+|---|--:|---|--:|
+| Small frames, 8 cores | 125,000 | The low end of the range of a bare prototype that only fans out, encrypts and sends, at 130 to 175 ns a frame | 4,000: 3.2% |
+| Small frames, 1 core | 10,000 | The same prototype | 2,617: 26% |
+| Video, 8 cores | 24,000 | The same prototype; 13.5 GB/s. It ran under an earlier driver, so the share is approximate. | 8,252: 34% |
+| Cup final, 32 cores | About 70,000 | An estimate, not a measurement | 20,000 (29%), with one time missed |
+
+## One hub (T9)
+
+```sh
+cargo build --release -p trackmesh-cli && cargo build --release --manifest-path peers/hub/Cargo.toml
+peers/target/release/trackmesh-hub-bench BINARY --hub-cores 8 --first-viewers 4000                  # 1500 for a244c1b
+peers/target/release/trackmesh-hub-bench BINARY --hub-cores 1 --first-viewers 1200                  # 500
+peers/target/release/trackmesh-hub-bench BINARY --hub-cores 8 --first-viewers 9000 --traffic video  # 6000
+```
+
+The new commit's driver timed both relays, with subscriber sessions as neighbours and seed 1. No result was limited by the driver, which used under 5 cores in the steps below.
+Each row has the highest passing step and the lowest failing one above it. "p99" is black screen, then delivery; "thread" is the share of a core that the busiest thread used.
+
+| Load | Commit | Viewers | p99 | Output | Hub cores | Thread | Fails at | p99 | Hub cores | Thread | Stolen, s |
+|---|---|--:|---|---|--:|--:|--:|---|--:|--:|--:|
+| Small, 8 cores | `a244c1b` | 3,000 | 21, 22 | 1.93 M frames/s | 1.46 | 0.99 | 3,271 | 1,649, 1,810 | 1.44 | 1.00 | 0.2 |
+| | | 3,000 | 16, 22 | 1.94 | 1.68 | 1.00 | 3,271 | 1,396, 1,420 | 1.47 | 1.00 | 0.4 |
+| | | 3,000 | 16, 21 | 1.93 | 1.49 | 0.99 | 3,271 | 1,672, 1,901 | 1.45 | 1.00 | 0.2 |
+| | `46df65d` | 3,667 | 10, 32 | 2.32 | 1.88 | 0.85 | 4,000 | 1,317, 2,093 | 1.86 | 0.99 | 0.4 |
+| | | 4,000 | 7, 32 | 2.47 | 1.73 | 0.85 | 4,361 | 1,223, 1,576 | 1.66 | 1.00 | 0.3 |
+| | | 6,167 | 16, 29 | 3.66 | 2.03 | 0.94 | 6,726 | 1,413, 1,950 | 1.68 | 1.00 | 0.2 |
+| Small, 1 core | `a244c1b` | 594 | 17, 22 | 0.40 | 0.92 | 0.92 | 648 | 94, 90 | 1.00 | 1.00 | 0.4 |
+| | | 420 | 17, 21 | 0.28 | 0.89 | 0.89 | 458 | 31, 35 | 0.93 | 0.93 | 0.3 |
+| | | 500 | 10, 19 | 0.35 | 0.90 | 0.90 | 544 | 49, 45 | 0.97 | 0.97 | 0.2 |
+| | `46df65d` | 1,427 | 20, 37 | 0.94 | 0.85 | 0.85 | 1,556 | 34, 45 | 0.89 | 0.89 | 0.5 |
+| | | 2,617 | 10, 35 | 1.68 | 0.96 | 0.96 | 2,854 | 172, 163 | 1.00 | 1.00 | 0.7 |
+| | | 2,854 | 25, 39 | 1.82 | 0.99 | 0.99 | 3,112 | 120, 117 | 1.00 | 1.00 | 0.3 |
+| Video, 8 cores | `a244c1b` | 6,000 | 9, 15 | 3.77 GB/s | 3.02 | 0.97 | 6,542 | 165, 672 | 3.73 | 1.00 | 0.2 |
+| | | 4,242 | 17, 17 | 2.65 | 3.05 | 0.98 | 4,625 | 335, 2,107 | 3.34 | 1.00 | 45 |
+| | | 5,044 | 24, 18 | 3.16 | 3.64 | 1.00 | 5,501 | 115, 23 | 3.37 | 0.99 | 1.7 |
+| | `3dfc255` | 12,727 | 19, 13 | 8.02 | 6.56 | 0.88 | 13,878 | 136, 736 | 7.18 | 0.91 | 0.2 |
+| | | 8,252 | 8, 10 | 5.16 | 5.87 | 0.76 | 9,000 | 197, 4,229 | 7.55 | 0.99 | 22 |
+| | | 8,252 | 4, 7 | 5.17 | 4.78 | 0.63 | 9,000 | 93, 3,814 | 7.37 | 0.95 | 6.6 |
+
+The ratios of the medians are 1.33, 5.2 and 1.64, against targets of 15, 3 and 2. Those of the worst pairs are 1.22, 2.4 and 1.64.
+
+- **Small frames on 8 cores are limited by one thread**, while six cores are idle. It is presumably the protocol thread; I took no profile. [Responders on workers](worker-responders.md) are not built.
+  Overload also lowers the output: in the last two runs, 9% more viewers took it from 2.47 to 1.86 and from 3.66 to 2.27 M frames/s.
+- **One core is limited by its CPU time**, at 544 to 903 ns a delivered frame, ingest included, against 2,311 to 3,212 before. By the medians, eight cores serve only 1.5 times what one does.
+- **Video uses all eight cores**: 7.2 to 7.6 at the failing steps. In the two runs with 8,252, the search's first step failed, and it never goes above a failure.
+  That step sent 6.7 to 6.9 GB/s where its viewers need 5.6, so it was probably still clearing a backlog from the start. The baseline's first step failed in the same two rounds.
+- The same binary varies by a factor of 1.7 to 2 between searches with small frames, with almost no stolen time. I do not know why.
+
+## The cup final (T17, T19)
+
+```sh
+trackmesh bench generate cup-final --viewers 20000 | trackmesh bench replay -    # also 40000, and 30000 with --failure site-crash
+```
+
+The traces came from the script that preceded this scenario, which has the same traffic and other random draws. Both commits replayed one file, each with its own replayer.
+The new replayer is [cheaper and polls](client-cost.md), so a ratio includes that. Rows with 20,000 viewers are in the order of the runs.
+
+| Viewers | Commit | Stolen | Violations | Gaps | Black screen p99 | Worst second | Cached p99 | Cold excess p99 | Delivery p99 | Longest stall | Schedule lag p99 | Relay CPU, s | Control MB |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Target | | | 0 | 0 | | 300 | 30 | 50 | 225 | | | | |
+| 20,000 | `a244c1b` | 0.2% | 0 | 0 | 483 | 705 | 475 | 418 | 303 | 1,223 | 147 | 567 | 77 |
+| | `3dfc255` | 30% | 0 | 0 | 770 | 1,278 | 770 | 737 | 483 | 1,533 | 217 | 340 | 64 |
+| | `a244c1b` | 26% | 0 | 0 | 1,180 | 2,163 | 1,180 | 1,081 | 737 | 4,647 | 369 | 484 | 79 |
+| | `3dfc255` | 16% | 0 | 0 | 360 | 557 | 352 | 242 | 246 | 816 | 94 | 372 | 67 |
+| | `a244c1b` | 14% | 0 | 0 | 770 | 1,032 | 770 | 688 | 459 | 2,698 | 233 | 512 | 79 |
+| | `3dfc255` | 0.03% | 0 | 0 | 160 | 262 | 38 | 34 | 164 | 367 | 5 | 366 | 67 |
+| 40,000 | `3dfc255` | 28% | 147,839 | 10,834 | 28,836 | 34,603 | 29,360 | 25,166 | 14,156 | 37,287 | 1,999 | 472 | 258 |
+| 30,000, site crash | `3dfc255` | 16% | 0 | 0 | 590 | 1,147 | 606 | 426 | 467 | 1,863 | 139 | 388 | 84 |
+
+The run with 40,000 viewers collapsed, and lost 668 tracks; no other lost any. Its violations were 62,367 of P1, 144 of P2, 38,331 of P3, 46,689 of P4 and 308 of P6.
+[An earlier run](client-cost.md) of that size delivered every frame with the machine 99% busy, so it had no reserve for the 9 stolen cores. I did not run `site-freeze`.
+
+## Phases
+
+From the replay reports of `3dfc255`. There is one host, so there is no tail of machines. Seconds 2 to 12 are the viewers' arrival. No core waited for a disk in the runs with little stolen time, and at most 0.4 in the others.
+"Waiting" counts runnable threads without a core, for each 100 cores. Kernel time is a part of the three columns before it.
+
+| Run | Seconds | Black screen p99 | Edges, cores | Hubs | Replayer | (Kernel) | Stolen | Idle | Waiting |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 20,000, third run | 2 to 12 | 164 | 7.4 | 1.0 | 8.5 | 8.6 | 0 | 14.5 | 21 |
+| | 14 to 15 | 143 | 11.3 | 0.8 | 13.0 | 11.8 | 0 | 6.3 | 55 |
+| | 18 to 19 | 125 | 11.9 | 0.8 | 13.1 | 12.8 | 0 | 5.6 | 64 |
+| | 27 to 28 | 104 | 11.3 | 0.6 | 13.0 | 12.1 | 0 | 6.6 | 53 |
+| | All 34 | 160 | 9.2 | 0.8 | 10.6 | 10.1 | 0 | 10.9 | 34 |
+| 20,000, first run | 14 to 15 | 999 | 8.9 | 0.9 | 10.2 | 10.9 | 10.0 | 3.6 | 116 |
+| | All 34 | 770 | 8.1 | 0.8 | 9.0 | 9.5 | 10.2 | 6.3 | 89 |
+| 20,000, second run | 14 to 15 | 557 | 10.4 | 1.1 | 11.4 | 11.8 | 6.9 | 4.3 | 105 |
+| | All 34 | 360 | 9.2 | 0.8 | 10.3 | 10.6 | 6.7 | 7.5 | 74 |
+| 40,000 | 2 to 12 | 31,457 | 7.9 | 1.0 | 9.9 | 10.0 | 11.3 | 5.1 | 153 |
+| | 27 to 28 | 18,350 | 10.2 | 0.9 | 14.9 | 11.9 | 5.8 | 0.9 | 178 |
+| | All 34 | 28,836 | 8.6 | 1.0 | 11.5 | 10.6 | 9.3 | 3.7 | 164 |
+| 30,000, site crash | 14 to 15 | 573 | 10.0 | 0.9 | 13.3 | 11.8 | 5.4 | 3.6 | 149 |
+| | 27 to 28 | 672 | 8.3 | 0.7 | 16.1 | 11.5 | 4.9 | 3.0 | 111 |
+| | All 34 | 590 | 9.1 | 0.8 | 12.2 | 10.8 | 5.6 | 6.0 | 110 |
+
+The mean waits of the slowest 1% of joins:
+
+| Run | Joins | Cold | To the marker | To a frame | To the newest group | Round trip |
+|---|--:|--:|--:|--:|--:|--:|
+| 20,000, first run | 2,173 | 297 | 642 | 159 | 0 | 15 |
+| 20,000, second run | 1,403 | 248 | 305 | 104 | 0 | 30 |
+| 20,000, third run | 4,119 | 4,107 | 2.5 | 163 | 0 | 157 |
+| 40,000 | 3,880 | 175 | 3,062 | 26,205 | 165 | 4 |
+| 30,000, site crash | 2,197 | 147 | 639 | 69 | 0 | 7 |
+| Restart waves, first run | 2,592 | 2,463 | 1.0 | 419 | 27 | 0 |
+| Restart waves, second run | 2,250 | 2,156 | 1.1 | 337 | 18 | 0 |
+| Restart waves, third run | 2,430 | 2,281 | 1.2 | 306 | 4 | 0 |
+| Match night | 844 | 820 | 60 | 52 | 0.3 | 0 |
+
+With all 32 cores and 20,000 viewers, the slowest joins are cold ones that take 9 ms more than their round trip: they are at the limit. **CPU at a goal is what limits the load.**
+The machine is then about 80% busy, the replayer takes more than the relays, and about half of the time is in the kernel. With stolen CPU and no collapse, most of the slowest joins are cached ones that wait for their marker,
+and the replayer's own lag is a part of that wait.
+
+## Restart waves (T18)
+
+```sh
+trackmesh bench generate match-night --relays 200 --regions 2 --origins 200 --tracks 30000 --subscribers 1400 --recorders 12 --backup-hub-cost 20 \
+    --peer-rings --publish-rate 300000 --duration 36s --seed 71 --restart-waves 8 | trackmesh bench replay -
+```
+
+Both commits replayed one file, from `a244c1b`'s generator. Its waves came from the script that preceded `--restart-waves`, with other random draws.
+
+| Commit | Stolen | Violations | Gaps | Lost tracks | Black screen p99 | Worst second | Cached p99 | Cold p99 | Delivery p99 | Longest stall | Relay CPU, s | Control MB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `a244c1b` | 14% | 187,174 | 74,809 | 631 | 12,059 | 17,826 | 11,797 | 12,059 | 24,117 | 40,200 | 627 | 748 |
+| | 0.8% | 18,939 | 11,342 | 0 | 2,949 | 5,374 | 3,277 | 2,818 | 11,010 | 30,080 | 570 | 379 |
+| | 1.0% | 13,211 | 2,218 | 0 | 2,425 | 4,719 | 2,359 | 2,425 | 9,175 | 29,799 | 548 | 323 |
+| `46df65d` | 1.4% | 0 | 0 | 0 | 303 | 934 | 63 | 320 | 426 | 25,267 | 420 | 151 |
+| | 0.1% | 0 | 0 | 0 | 139 | 901 | 17 | 168 | 225 | 25,029 | 388 | 138 |
+| | 0.1% | 0 | 0 | 0 | 115 | 836 | 25 | 135 | 168 | 1,053 | 395 | 134 |
+
+The collapse is gone, and the target of 100 ms is missed. The slowest joins are cold: the edge applies the edit in 1 ms, and then waits 306 to 419 ms for a frame.
+That fits a wait for an upstream that is down for 500 ms, but I did not time the hops. I did not run 2,500 viewers.
+
+**Two runs report a stall of 25 s with no violation.** I kept only the summary, so I do not know whether it was a join, an interruption or a frame, or whether the product or the report is wrong. It needs a diagnosis.
+
+## Match night on 200 relays (T2)
+
+`trackmesh bench generate match-night --relays 200 --tracks 30000 | trackmesh bench replay -`, once, at `3dfc255`, with 0.2 s stolen. It had no violation or gap.
+
+| Black screen p99 | Worst second | Cached p99 | Cold p99 | Delivery p99 | Longest stall | Schedule lag p99 | Relay CPU, s | Control MB |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 60 | 238 | 47 | 61 | 66 | 382 | 5.4 | 253 | 50 |
+
+**That is six times the target of 10 ms, which `824ccf5` met with 340 to 350 s of relay CPU.** It may be a regression, but I did not run `a244c1b` beside it.
+The machine was 41% busy over the run: 4.7 cores in edges, 1.9 in hubs, 1.6 in core relays and 4.8 in the replayer. No relay's busiest thread averaged over 20%.
+The first joins, in seconds 2 to 4, had a p99 of 13 ms, so the delay comes later. The slowest joins wait 60 ms for their own edge's marker, and I did not find why.
+The next step is an alternating run that keeps the `fault` and `steady` rows, before and after [the flush budget](flush-policy.md).
