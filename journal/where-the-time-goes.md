@@ -162,3 +162,32 @@ That fits a wait for an upstream that is down for 500 ms, but I did not time the
 The machine was 41% busy over the run: 4.7 cores in edges, 1.9 in hubs, 1.6 in core relays and 4.8 in the replayer. No relay's busiest thread averaged over 20%.
 The first joins, in seconds 2 to 4, had a p99 of 13 ms, so the delay comes later. The slowest joins wait 60 ms for their own edge's marker, and I did not find why.
 The next step is an alternating run that keeps the `fault` and `steady` rows, before and after [the flush budget](flush-policy.md).
+
+## Further runs on a 32-core Xeon, at `3dfc255`
+
+Nothing else ran on that machine. No run had a violation or a gap.
+
+**Match night**, as above with seed 82, in three alternating pairs with at most 1 s stolen. The 60 ms did not repeat, here or in one run with seed 81 (8.5 ms).
+The mesh's CPU time has not fallen: its relays are lightly loaded, so they spend what cheaper frames save on writing sooner.
+
+| | Black screen p99, ms | Marker p99, ms | Delivery p99, ms | Relay CPU, s |
+|---|---|---|---|---|
+| `a244c1b` | 7.9, 6.4, 6.5 | 0.8, 0.6, 0.6 | 27, 27, 27 | 220, 205, 210 |
+| `3dfc255` | 9.2, 7.2, 6.5 | 1.3, 1.3, 1.3 | 44, 29, 28 | 213, 223, 207 |
+
+**Edit storm and snapshot flood**, seed 81, three runs with both commits at once. The edit storm's marker p99 rose from 13 to 15 ms to 15 to 24 ms, at the same CPU time, which is not diagnosed.
+The snapshot flood takes 23 to 24 s of relay CPU against 21 to 22, with a delivery p99 of 14 ms against 12.
+
+**Restart waves**, seeds 72 and 73, one run each, with 9% and 6% stolen:
+
+| Seconds | Black screen p99, ms | Slowest join, ms | Machine busy | The busiest relay thread runs |
+|---|---|---|---|---|
+| Before the waves, after the opening | 22; 8 to 11 | 113; 27 | 41%; 44% | 44%; 46% |
+| The waves, 14 to 24 | 623; 623 | 1,297; 1,564 | 43%; 43% | 45%; 46% |
+| After them | 31; 24 | 174; 94 | 39%; 42% | 46%; 47% |
+| The whole run | 336; 270 | | | |
+
+Averaged over the waves, no thread is busy, and the slowest 1% of joins have their marker within 2 ms and then wait 550 ms for a frame, about as long as a relay is down.
+So the rest of T18 may be waiting for a path or a dial, or bursts that the average hides. Join timing by hop would tell which.
+The stall of 25 s is the maximum of `interruption_ms` in both, while no frame was over 1.7 s late. Idle tracks, whose interruption no frame ends, would explain it; I did not check that.
+The phase table counts this trace's hubs as edges.
