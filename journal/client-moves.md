@@ -87,5 +87,5 @@ in 8 of 8 runs. `overload-busy-cores` still passed, but with 162 reconnects wher
 
 ## Open
 
-- A client or a fallback that is always short of CPU never takes part in a move for lag. For a client, waiting for a core alone no longer counts (`bug-614-busy-fallback-unused.md`).
+- A client or a fallback that is always short of CPU never takes part in a move for lag. For a client, waiting for a core alone no longer counts (`bugs/bug-614-busy-fallback-unused.md`).
 - A report to a relay's own publishers names only the origin. A publisher of that origin may therefore move there although none of its tracks lags.

@@ -27,7 +27,7 @@ the token bucket, its overdraft, the publisher's slower refill, the trials, and 
 | A probe of one padded query passed on a relay that read slowly, and jitter passed others | A probe of 7 verifies it. Doing that every time cost 8% of traffic, so after a failure the small probe needs a second margin. |
 | Throughputs after a move varied enough for 18 moves in 10 minutes | They can move a client only toward the start of its list. The other way takes a probe. |
 | A burst from a cache made the throughput 5 times too high | It is the lower of the session's and the one in `OVERLOAD`. |
-| Both clients moved onto a slow relay, and the publisher kept probing its old path (seed 602984) | A client probes only the overloads that its active relay has too, or else its own link. [628](bug-628-publisher-stays-on-full-path.md) adds an exception. |
+| Both clients moved onto a slow relay, and the publisher kept probing its old path (seed 602984) | A client probes only the overloads that its active relay has too, or else its own link. [628](bugs/bug-628-publisher-stays-on-full-path.md) adds an exception. |
 | A subscriber probed the origin that its publisher had left | `OVERLOAD` to a subscriber names an origin with a live route. |
 
 ## Pauses

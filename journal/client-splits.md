@@ -78,5 +78,5 @@ The variants were switches in one `sim` profile binary, started alternately, 9 o
 
 ## Not covered
 
-- A publisher whose demand does not fit on two relays stays on one. For a subscriber, see `bug-613-spare-capacity.md`.
+- A publisher whose demand does not fit on two relays stays on one. For a subscriber, see `bugs/bug-613-spare-capacity.md`.
 - Tracks of one share that together exceed each relay.

@@ -8,7 +8,7 @@ eviction, and was not built. The publisher now stays until its records have expi
 
 - `flush`, `finish` and the exit of `pub` take 10 s from the last write, not at most 750 ms.
 - A flush can fail although every subscriber has every frame: if its relay has lost all links, and cannot tell who is
-  behind them. [819](bug-819-status-1-without-loss.md) removed the other cases.
+  behind them. [819](bugs/bug-819-status-1-without-loss.md) removed the other cases.
 - An earlier publisher at a new relay no longer waits for an absent neighbour, so publishers should be upgraded first.
 
 ## What failed

@@ -58,7 +58,7 @@ others, the clip's relay is cut off, and it stops before a surviving relay can p
 
 ## What counts as a crash
 
-This design lost clips silently, and 0.5.0 removed it: every crash now causes a gap ([209](bug-209-silent-clips.md), [816](bug-816-crash-behind-shared-address.md)).
+This design lost clips silently, and 0.5.0 removed it: every crash now causes a gap ([209](bugs/bug-209-silent-clips.md), [816](bugs/bug-816-crash-behind-shared-address.md)).
 
 One publisher's reset was too little evidence. A relay now sends `PUBLISHER_COUNT`, and a publisher sends `ORIGIN_RESET` only
 when its redial is refused. A lost origin causes no gap only if that many publishers have reported. The count includes standby

@@ -1,6 +1,6 @@
 # Defects stay defects, and no promise is narrowed for them
 
-`docs/guarantees.md` keeps the promises whole, and the README's [known issues](../README.md#known-issues) list the open bugs, each with an entry `bug-ID-*.md`.
+`docs/guarantees.md` keeps the promises whole, and the README's [known issues](../README.md#known-issues) list the open bugs, each with an entry `bugs/bug-ID-*.md`.
 This page has the evidence as of 7232cd8. Where an entry records a fix, the entry holds.
 
 ## Seeds

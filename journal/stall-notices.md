@@ -66,6 +66,6 @@ Replays that saturate their cores still have late notices at the recorders. Seve
 
 ## Limits
 
-- Nobody behind a queue can tell an idle track from a late one. An idle track therefore gets the notice when its path lags by 1.5 s. [A probe revokes it](bug-812-delay-notices.md).
+- Nobody behind a queue can tell an idle track from a late one. An idle track therefore gets the notice when its path lags by 1.5 s. [A probe revokes it](bugs/bug-812-delay-notices.md).
 - An e462f3f relay neither starts nor passes on `OVERDUE`.
 - Delays below 500 ms count only downstream of one that reaches it.

@@ -1,7 +1,7 @@
 # The subscriber's policy in full
 
 No peer depends on these timeouts, so `docs/protocol.md` states only the rules. `epoch-selection.md` and `epoch-order.md` have the reasons.
-`bug-202-dropped-tails.md` and `bug-204-switch-at-the-live-edge.md` change the waits of D8 and the start of a successor.
+`bugs/bug-202-dropped-tails.md` and `bugs/bug-204-switch-at-the-live-edge.md` change the waits of D8 and the start of a successor.
 
 - **D7** A subscriber keeps one cursor for each epoch while its path is covered, across sessions and events.
 

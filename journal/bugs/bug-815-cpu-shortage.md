@@ -1,7 +1,7 @@
 # 815: cpu shortage (open)
 
 - **Found by:** the project's own checks and reading.
-- **Symptom:** On hosts that are short of CPU, notices, markers and stops are late or missing, tracks end as `lost` falsely, and gaps are inexact. [promise-defects](promise-defects.md) has the earlier traces and figures.
+- **Symptom:** On hosts that are short of CPU, notices, markers and stops are late or missing, tracks end as `lost` falsely, and gaps are inexact. [promise-defects](../promise-defects.md) has the earlier traces and figures.
 - **Cause of the late notices:** A temporary log of one late notice in 16 showed subscribers of all tracks whose timers were overdue for 70 to 98% of the silence, in the entries that were read.
   In one run, their next `ACK` was 2 s overdue, and they discounted all of that wait, because their own pauses could explain it.
 - **Fix of that part:** After pauses, the wait counts up to the last input of the session. That input preceded the `ACK`, so it was late whatever the cause.

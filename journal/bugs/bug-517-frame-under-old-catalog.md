@@ -1,6 +1,6 @@
 # 517: a player can get another encoder's frame under the old catalog (fixed for moq-lite)
 
-- **Found by:** this project's journal ([gateway restarts](gateway-restarts.md)).
+- **Found by:** this project's journal ([gateway restarts](../gateway-restarts.md)).
 - **Symptom:** With its downlink held across a switch, a moq-lite 04 viewer got the new encoder's frame from the old broadcast.
 - **Cause:** A request names no announcement, so the next one serves a request that crosses the retraction. MoQ does not acknowledge a retraction.
 - **First fix:** The broadcast stays retracted for 200 ms (bug 527), which a longer stall outlasts. `read_label` is strict again.

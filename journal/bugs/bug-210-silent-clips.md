@@ -3,7 +3,7 @@
 - **Found by:** an independent model tester (delivery).
 - **Symptom:** An unconfirmed clip dies with its publisher and a cut-off relay that had no claim for its path. No notice follows.
 - **Cause:** No surviving node has heard of the clip, its claim or its publisher. They receive the same bytes as when that relay merely loses power
-  ([origin-histories](origin-histories.md)), so any notice must follow every such loss, and cover `/`.
+  ([origin-histories](../origin-histories.md)), so any notice must follow every such loss, and cover `/`.
 - **Tried:** That notice, in the commit "Report the loss of any relay as a gap for every prefix". A neighbour flooded it when a relay restarted without a drain, or had no link
   with it for 60 s. It covered the clip in the simulator, and the next commit removed it. These are its `prefix_gap` events with two hubs, 400 edges and 399 subscribers,
   in which the only origin has no fault and nothing is lost:

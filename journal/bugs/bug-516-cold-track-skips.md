@@ -1,6 +1,6 @@
 # 516: a viewer that moves to a cold track skips frames (fixed for moq-lite)
 
-- **Found by:** this project's journal ([gateway restarts](gateway-restarts.md)).
+- **Found by:** this project's journal ([gateway restarts](../gateway-restarts.md)).
 - **Symptom:** The second viewer of a native track named group 6, and got only 9. After a first viewer on moq-transport 14, one that named 10 got only 19.
 - **Cause:** The MoQ library shows only the aggregate of a track's subscriptions, which has no start once one viewer names none. The prefetch that stood in for it was off in both cases. While it was pending, a viewer gave up an open group that was over 5 groups old (by reading).
 - **Fix:** The gateway reads each moq-lite `SUBSCRIBE` before the library does. One that names an earlier group waits until that has been fetched and written. Earlier native frames get the first live frame's timestamp, so a viewer with no max age does not get them.

@@ -1,6 +1,6 @@
 # 819: status 1 without a loss
 
-- **Found by** an independent model tester (clients and gateway). It was a regression of [the longer flush](flush-duration.md).
+- **Found by** an independent model tester (clients and gateway). It was a regression of [the longer flush](../flush-duration.md).
 - **Symptom.** `pub` exited with 1 after complete delivery if one of only two relays crashed, its token expired during the final wait, or its only origin was down for 2 s in that wait.
 - **Causes and fixes.**
   - A relay without a link could not tell an isolation from being the whole mesh. A relay with one link now says so (`LEAF`). If such a neighbour drains, or its connection closes, the survivor confirms.

@@ -3,7 +3,7 @@
 - **Found by:** an independent model tester (delivery).
 - **Symptom:** A firewall's reject rule looked like a crash, so an unconfirmed clip was lost with no `prefix_gap`. So was one from a cut of 2 s before a crash and a quick restart.
 - **Cause:** Two rules guessed that a lost origin had hidden nothing: all its known publishers were refused (`ORIGIN_RESET`), or it restarted within 5 s.
-  A publisher can connect after a cut, so neither is evidence ([origin-histories](origin-histories.md)).
+  A publisher can connect after a cut, so neither is evidence ([origin-histories](../origin-histories.md)).
 - **Fix:** Every stop of an origin causes a gap, unless it drained. A neighbour floods `ORIGIN_DRAIN` when a usable link closes after `GOAWAY`. The 5 s rule remains
   only for such an origin, which keeps its ended tracks announced. `ORIGIN_RESET` and `PUBLISHER_COUNT` are gone.
   A standalone relay has no neighbour, so a subscriber names its crashed relay in `RELAY_CRASH`, and gets a gap from a relay that has not heard of that origin.
