@@ -10,7 +10,6 @@ use crate::flush::FlushQueue;
 use crate::local_health::LocalHealth;
 use crate::outbox::Outbox;
 use crate::reaction_budget::ReactionBudget;
-use crate::recent_chunks::RecentChunks;
 use crate::session::LinkShares;
 use crate::slot::{Slot, SlotQueue};
 use crate::statistics::Statistics;
@@ -26,7 +25,6 @@ pub(crate) struct Context {
     pub timer_table: TimerTable,
     pub budget: WorkBudget,
     pub local_health: LocalHealth,
-    pub recent_chunks: RecentChunks,
     pub reactions: ReactionBudget,
     /// When the driver last ended a pause of its input, or [`Timestamp::MAX`] during one.
     pub input_resumed_at: Timestamp,
@@ -51,7 +49,6 @@ impl Context {
             timer_table,
             budget,
             local_health,
-            recent_chunks: RecentChunks::default(),
             reactions: ReactionBudget::default(),
             input_resumed_at: Timestamp::ZERO,
             garbage,

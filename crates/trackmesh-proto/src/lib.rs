@@ -30,6 +30,7 @@ mod publisher;
 mod rate;
 mod reaction_budget;
 mod recent_chunks;
+mod record_feed;
 mod relay;
 mod requester;
 mod responder;

@@ -25,7 +25,6 @@ use crate::engine::Role;
 use crate::limits::MAX_FRAGMENT_BYTES;
 use crate::node::Node;
 use crate::publisher::tracks::get_route_state;
-use crate::responder::NewRecords;
 use crate::responder::Responder;
 use crate::responder::ResponderEvent;
 use crate::responder::ResponderPolicy;
@@ -248,10 +247,7 @@ impl Publisher {
         payload: &[u8],
     ) {
         let record = &Record { kind, has_more_fragments, payload };
-        let seq = self.tracks.append_record(context.now, id, record);
-        let (track, mut records) = (&self.tracks.get_store()[id], NewRecords::default());
-        records.push(seq, record, false);
-        records.finish(context, track, track.log.get(seq).map(|record| record.get_run(1, 0).bytes));
+        let records = self.tracks.append_record(context.now, id, record);
         for PublisherSession { responder, .. } in self.sessions.values_mut() {
             if let Some(entry) = responder.find_cursor(id) {
                 responder.handle_records(context, entry, &records);

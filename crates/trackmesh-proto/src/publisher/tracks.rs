@@ -6,6 +6,7 @@ use crate::Source;
 use crate::TrackOptions;
 use crate::publisher::role::PublisherSession;
 use crate::publisher::shares::ShareSet;
+use crate::responder::NewRecords;
 use crate::slot::Slot;
 use crate::store::Readers;
 use crate::wire::Announce;
@@ -175,16 +176,24 @@ impl PublishedTracks {
         self.store.get_group_index(id)?.find_start(self.group_times[id].find_group(time)?)
     }
 
-    /// Appends `record`, and returns its `seq`.
+    /// Appends `record`, and returns its summary for the readers.
     #[inline]
-    pub fn append_record(&mut self, now: Timestamp, id: TrackId, record: &Record<'_>) -> Seq {
-        let seq = self.store[id].head_seq;
+    pub fn append_record(&mut self, now: Timestamp, id: TrackId, record: &Record<'_>) -> NewRecords {
+        let (seq, mut records) = (self.store[id].head_seq, NewRecords::default());
         self.store.index_record(id, seq, record);
         if let RecordKind::GroupStart { group } = record.kind {
             self.group_times[id].push_group(now, group);
         }
         self.store.insert_record(now, id, seq, record);
-        seq
+        records.push(seq, record, false);
+        let (track, recent_chunks) = self.store.get_track_and_recent_chunks(id);
+        records.finish(
+            now,
+            track,
+            recent_chunks,
+            track.log.get(seq).map(|record| record.get_run(1, 0).bytes),
+        );
+        records
     }
 
     #[inline]
@@ -193,7 +202,6 @@ impl PublishedTracks {
     }
 
     pub fn advance_sweep(&mut self, context: &mut Context, sessions: &BTreeMap<Slot, PublisherSession>) {
-        context.recent_chunks.trim_memory(context.now);
         let mut step = self.store.advance_sweep(context);
         while let Some(id) = step.pop_track(&self.store) {
             let has_cursor = sessions.values().any(|session| session.responder.find_cursor(id).is_some());

@@ -12,6 +12,7 @@ use super::reader_index::{Reader, ReaderIndex};
 use crate::collections::{HashMap, ShardedMap};
 use crate::context::Context;
 use crate::interest::Availability;
+use crate::record_feed::{FeedPosition, RecordFeed};
 use crate::requester::PrefetchStage;
 use crate::responder::{Cursor, NewRecords, Responder, ResponderEvent};
 use crate::slot::{Slot, SlotTable};
@@ -26,6 +27,8 @@ pub(super) struct FanOut {
     /// The sorted sessions that have each prefix in their interest set.
     interest: HashMap<Scope, ShardedMap<Prefix, SmallVec<[Slot; 4]>>>,
     readers: ReaderIndex,
+    /// A worker starts at the end of the feed.
+    pub(super) feed_position: FeedPosition,
     /// The sessions that may have deferred announcements.
     pub(super) deferring_slots: BTreeSet<Slot>,
     pub(super) requests: VecDeque<CoreRequest>,
@@ -137,6 +140,17 @@ impl FanOut {
             for (slot, entry) in iter_open(readers, &self.is_open) {
                 self.responders[slot].handle_records(context, entry, records);
             }
+        }
+    }
+
+    /// Calls [`Self::handle_records`] for the entries of `feed` that this has not read.
+    #[allow(dead_code, reason = "no worker reads the feed yet")]
+    pub fn read_feed(&mut self, context: &mut Context, feed: &RecordFeed) {
+        for entries in feed.read_entries(&mut self.feed_position).chunks(PREFETCH_LENGTH) {
+            for stage in [PrefetchStage::Entries, PrefetchStage::Targets] {
+                entries.iter().for_each(|(id, _)| self.readers.prefetch(*id, stage));
+            }
+            entries.iter().for_each(|(id, records)| self.handle_records(context, *id, records));
         }
     }
 

@@ -34,6 +34,7 @@ pub(super) struct InboundState {
     /// The origin of local tracks and of publishers' routes.
     pub local_origin: OriginId,
     pub store: TrackStore,
+    pub feed: crate::record_feed::RecordFeed,
     pub fan_in: FanIn,
     pub demand: Demand,
     pub awaited_demand: AwaitedDemand,

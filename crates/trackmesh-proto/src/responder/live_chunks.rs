@@ -5,7 +5,7 @@ use super::scheduler::Class;
 use super::send::count_run;
 use crate::batch::Batch;
 use crate::context::Context;
-use crate::recent_chunks::ChunkId;
+use crate::recent_chunks::{ChunkId, RecentChunks};
 use crate::store::EntryId;
 
 /// The number of chunks that are being loaded into the CPU cache while one is copied.
@@ -13,17 +13,21 @@ const PREFETCH_DISTANCE: usize = 8;
 
 impl Responder {
     /// Writes queued chunks while `batch` has capacity.
-    pub(super) fn write_chunks(&mut self, context: &mut Context, batch: &mut Batch<'_>) {
-        (0..PREFETCH_DISTANCE).for_each(|index| self.prefetch_chunk(context, index));
-        if let Some(chunk) = self.scheduler.chunks.front().and_then(|(_, id)| context.recent_chunks.get(*id))
-        {
+    pub(super) fn write_chunks(
+        &mut self,
+        context: &mut Context,
+        chunks: &RecentChunks,
+        batch: &mut Batch<'_>,
+    ) {
+        (0..PREFETCH_DISTANCE).for_each(|index| self.prefetch_chunk(chunks, index));
+        if let Some(chunk) = self.scheduler.chunks.front().and_then(|(_, id)| chunks.get(*id)) {
             context.statistics.lag.record(context.now.duration_since(chunk.arrival));
         }
         while batch.has_capacity()
             && let Some((entry, id)) = self.scheduler.chunks.pop_front()
         {
-            self.prefetch_chunk(context, PREFETCH_DISTANCE - 1);
-            if !self.try_write_chunk(context, entry, id, batch)
+            self.prefetch_chunk(chunks, PREFETCH_DISTANCE - 1);
+            if !self.try_write_chunk(context, chunks, entry, id, batch)
                 && self.cursors[entry].routes.has_live_stream()
             {
                 self.scheduler.push(Class::Live, entry);
@@ -49,9 +53,9 @@ impl Responder {
     }
 
     #[inline]
-    fn prefetch_chunk(&self, context: &Context, index: usize) {
+    fn prefetch_chunk(&self, chunks: &RecentChunks, index: usize) {
         if let Some((entry, id)) = self.scheduler.chunks.get(index) {
-            context.recent_chunks.prefetch(*id);
+            chunks.prefetch(*id);
             self.cursors.prefetch(*entry);
         }
     }
@@ -61,11 +65,12 @@ impl Responder {
     fn try_write_chunk(
         &mut self,
         context: &mut Context,
+        chunks: &RecentChunks,
         entry: EntryId,
         id: ChunkId,
         batch: &mut Batch<'_>,
     ) -> bool {
-        let Some(chunk) = context.recent_chunks.get(id) else { return false };
+        let Some(chunk) = chunks.get(id) else { return false };
         let (cursor, now) = (&self.cursors[entry], context.now);
         if !self.scheduler.flags.is_steady(entry)
             || cursor.next_seq != chunk.first_seq

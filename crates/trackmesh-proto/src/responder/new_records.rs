@@ -3,13 +3,13 @@
 use super::Responder;
 use super::cursor::CursorState;
 use super::scheduler::Class;
-use crate::Seq;
 use crate::cache::RecordRun;
 use crate::context::Context;
 use crate::limits::MAX_BATCH_BYTES;
-use crate::recent_chunks::{ChunkId, RecentChunk};
+use crate::recent_chunks::{ChunkId, RecentChunk, RecentChunks};
 use crate::store::{EntryId, Track};
 use crate::wire::{Record, RecordKind, RecordTotals};
+use crate::{Seq, Timestamp};
 
 /// A summary of the records of one track that have just been stored.
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,7 +23,7 @@ pub(crate) struct NewRecords {
     pub is_repair: bool,
     /// See [`Track::has_new_rate`].
     pub has_new_rate: bool,
-    /// Their copy in [`Context::recent_chunks`].
+    /// Their copy in [`RecentChunks`].
     pub chunk: Option<ChunkId>,
 }
 
@@ -53,14 +53,20 @@ impl NewRecords {
 
     /// Follows the last `push`. `encoded_records` are all of them, if all were new.
     #[inline]
-    pub fn finish(&mut self, context: &mut Context, track: &Track, encoded_records: Option<&[u8]>) {
+    pub fn finish(
+        &mut self,
+        now: Timestamp,
+        track: &Track,
+        recent_chunks: &mut RecentChunks,
+        encoded_records: Option<&[u8]>,
+    ) {
         self.has_new_rate = track.has_new_rate;
         let Self { record_count, frame_count, payload_bytes, .. } = *self;
         self.chunk = encoded_records.filter(|_| !self.is_repair).and_then(|bytes| {
-            context.recent_chunks.push(&RecentChunk {
+            recent_chunks.push(&RecentChunk {
                 alias: track.alias,
                 first_seq: Seq(self.end.0 - record_count),
-                arrival: context.now,
+                arrival: now,
                 queue_delay: track.queue_delay,
                 run: RecordRun { bytes, record_count, frame_count, payload_bytes },
             })

@@ -76,7 +76,7 @@ impl Responder {
             self.queue_chunk_cursors();
         } else if self.is_drained {
             // These records precede the route changes that have arrived after them.
-            self.write_chunks(context, batch);
+            self.write_chunks(context, &provider.get_store().recent_chunks, batch);
         }
         let mut prefetched_counts = [0; 3];
         while batch.has_capacity()
@@ -127,7 +127,7 @@ impl Responder {
         batch: &mut Batch<'_>,
     ) {
         if class == Class::Live {
-            self.write_chunks(context, batch);
+            self.write_chunks(context, &provider.get_store().recent_chunks, batch);
         }
         let (store, mut should_sample_lag) = (provider.get_store(), class == Class::Live);
         while batch.has_capacity() {

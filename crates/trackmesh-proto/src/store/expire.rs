@@ -63,6 +63,7 @@ impl TrackStore {
         self.schedule_sweep(context);
         self.schedule_eviction(context);
         self.writer.get_mut().select_allocator(self.cache_bytes);
+        self.recent_chunks.trim_memory(context.now);
         context.budget.spend(Work::Read, end - start);
         if end == capacity {
             self.evictor.finish_sweep(&context.limits);

@@ -43,6 +43,7 @@ pub(crate) use self::track::{Eviction, Rank, Track};
 use crate::collections::compute_growth;
 use crate::context::Context;
 pub(crate) use crate::ids::TrackId;
+use crate::recent_chunks::RecentChunks;
 use crate::wire::{Announce, GroupRun, JoinPoint, Record, RecordKind};
 use crate::{Alias, OriginId, Scope, Seq, Timestamp};
 
@@ -70,6 +71,7 @@ pub(crate) struct TrackStore {
     recent_metadata: foldhash::HashSet<Arc<TrackMetadata>>,
     next_alias: Alias,
     writer: SharedWriter,
+    pub recent_chunks: RecentChunks,
     cache_bytes: usize,
     carried_track_count: usize,
     /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
@@ -100,6 +102,7 @@ impl TrackStore {
             next_alias,
             // Unused capacity counts against the budget, so a small cache needs small segments.
             writer: SharedWriter::new(max_segment_bytes.min(context.limits.cache_bytes / 64)),
+            recent_chunks: RecentChunks::default(),
             cache_bytes,
             carried_track_count: 0,
             withdrawn_gaps,
@@ -178,6 +181,11 @@ impl TrackStore {
     #[inline]
     pub fn get(&self, id: TrackId) -> Option<&Track> {
         self.tracks.get(id.index())
+    }
+
+    #[inline]
+    pub fn get_track_and_recent_chunks(&mut self, id: TrackId) -> (&Track, &mut RecentChunks) {
+        (&self.tracks[id.index()], &mut self.recent_chunks)
     }
 
     pub fn get_index(&self) -> &TrackIndex {

@@ -108,6 +108,7 @@ impl Forwarder {
         let inbound_state = InboundState {
             local_origin,
             store,
+            feed: Default::default(),
             fan_in,
             demand,
             awaited_demand: Default::default(),

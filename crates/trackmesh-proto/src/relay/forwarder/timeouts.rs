@@ -16,7 +16,6 @@ use crate::{OriginId, Prefix};
 
 impl Forwarder {
     pub fn advance_sweep(&mut self, context: &mut Context) {
-        context.recent_chunks.trim_memory(context.now);
         let mut step = self.inbound_state.store.advance_sweep(context);
         while let Some(id) = step.pop_track(&self.inbound_state.store) {
             self.sweep_track(context, id);

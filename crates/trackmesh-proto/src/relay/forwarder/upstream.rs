@@ -77,10 +77,15 @@ impl Forwarder {
         mut records: NewRecords,
         encoded_records: Option<&[u8]>,
     ) {
-        if self.fan_out.has_readers(id) {
-            records.finish(context, &self.inbound_state.store[id], encoded_records);
+        let InboundState { store, feed, .. } = &mut self.inbound_state;
+        if feed.is_enabled || self.fan_out.has_readers(id) {
+            let (track, recent_chunks) = store.get_track_and_recent_chunks(id);
+            records.finish(context.now, track, recent_chunks, encoded_records);
             self.fan_out.handle_records(context, id, &records);
-            self.inbound_state.store.clear_new_rate(id);
+            if feed.is_enabled {
+                feed.push(id, records);
+            }
+            store.clear_new_rate(id);
         }
     }
 
