@@ -60,8 +60,36 @@ pub struct GatewayArgs {
     #[arg(long, env = "TRACKMESH_GATEWAY_TRACK", value_name = "NAME")]
     pub track: Vec<String>,
 
+    /// Also receive the broadcasts beside a watched one, such as the other cameras of a match
+    // It saves a flip one round trip to the encoder's region. It is off because the links then carry tracks that nobody
+    // watches. Turn it on where viewers flip between few siblings. See `journal/camera-flips.md`.
+    #[arg(long, env = "TRACKMESH_GATEWAY_PREFETCH_SIBLINGS")]
+    pub prefetch_siblings: bool,
+
+    /// Prefetch this track of each sibling, beside its catalogs; may be repeated [default: the names that viewers have]
+    #[arg(
+        long,
+        env = "TRACKMESH_GATEWAY_PREFETCH_TRACK",
+        value_name = "NAME",
+        requires = "prefetch_siblings"
+    )]
+    #[arg(value_delimiter = ',', value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub prefetch_track: Vec<String>,
+
+    /// Mbit/s of all prefetched tracks together
+    #[arg(long, env = "TRACKMESH_GATEWAY_PREFETCH_MBIT_S", value_name = "RATE", default_value = "100")]
+    #[arg(requires = "prefetch_siblings", value_parser = parse_rate)]
+    pub prefetch_mbit_s: f64,
+
     #[command(flatten)]
     pub access: AccessSettings,
+}
+
+fn parse_rate(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|rate| (0.001..=1e6).contains(rate))
+        .ok_or("expected a number from 0.001 to 1000000")
 }
 
 fn parse_overflow_url(url: &str) -> Result<String, &'static str> {

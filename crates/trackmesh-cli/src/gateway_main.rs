@@ -11,7 +11,7 @@ mod logging;
 use std::process::ExitCode;
 
 use clap::Parser;
-use trackmesh_moq::{CertificateFiles, Gateway, GatewayConfig, GatewayError};
+use trackmesh_moq::{CertificateFiles, Gateway, GatewayConfig, GatewayError, PrefetchConfig};
 use trackmesh_service::{Signals, raise_descriptor_limit};
 use trackmesh_transport::{compute_default_cache_bytes, read_cpu_limit, warn_if_bbr_unavailable};
 
@@ -70,6 +70,10 @@ async fn serve_clients(args: GatewayArgs, worker_count: usize) -> Result<(), Cli
         client_options,
         prefixes: args.prefix.into_iter().collect(),
         extra_track_names: args.track,
+        prefetch: args.prefetch_siblings.then(|| PrefetchConfig {
+            track_names: args.prefetch_track,
+            max_bytes_per_second: args.prefetch_mbit_s * 1e6 / 8.0,
+        }),
     };
     let gateway = Gateway::start(config).await.map_err(|error| match error {
         GatewayError::MissingCredentials(_) | GatewayError::Credentials(_) => CliError::usage(error),

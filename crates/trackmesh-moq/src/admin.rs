@@ -123,7 +123,18 @@ async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
     let expiry = context.certificate.files.is_some().then_some(expiry.as_secs());
     let uptime = Duration::from_micros(trackmesh_transport::read_clock().as_micros());
     let switches = &context.egress.switches;
+    let (prefetch_rate, omitted_count) = context.egress.get_prefetch_usage();
     let gauges = [
+        (
+            "prefetch_bytes_per_second",
+            "The estimated rate of the siblings that have no viewer.",
+            prefetch_rate,
+        ),
+        (
+            "prefetch_omitted_tracks",
+            "Tracks of siblings that exceed `--prefetch-mbit-s`.",
+            omitted_count as f64,
+        ),
         (
             "backups_on_air",
             "Broadcasts whose source has replaced a greater one.",

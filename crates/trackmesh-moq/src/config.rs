@@ -28,6 +28,8 @@ pub struct GatewayConfig {
     pub prefixes: PrefixSet,
     /// Tracks to request from every published broadcast, besides those that its catalog names.
     pub extra_track_names: Vec<String>,
+    /// `None` requests no sibling of a watched broadcast.
+    pub prefetch: Option<PrefetchConfig>,
     pub max_sessions: usize,
     /// Where a client that finds the gateway full is sent, with its own path and query.
     pub overflow_url: Option<String>,
@@ -37,6 +39,15 @@ pub struct GatewayConfig {
     pub descriptor_limit: u64,
     /// Bounds the groups that are kept for encoders and viewers.
     pub cache_bytes: u64,
+}
+
+/// Which tracks of the siblings of watched broadcasts the gateway receives before a viewer requests them.
+#[derive(Clone)]
+pub struct PrefetchConfig {
+    /// The tracks besides the catalogs. Empty selects those whose names viewers have in a sibling.
+    pub track_names: Vec<String>,
+    /// The limit of all such tracks together.
+    pub max_bytes_per_second: f64,
 }
 
 /// Why a gateway could not start.

@@ -36,5 +36,5 @@ mod websocket;
 mod worker;
 
 pub use certificate::CertificateFiles;
-pub use config::{GatewayConfig, GatewayError};
+pub use config::{GatewayConfig, GatewayError, PrefetchConfig};
 pub use server::Gateway;

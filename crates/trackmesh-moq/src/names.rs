@@ -22,8 +22,13 @@ pub(crate) fn get_broadcast_prefix(track: &Path) -> Prefix {
     track.truncate(track.segments().count().saturating_sub(1))
 }
 
+/// Returns the name of `track` with its percent-encoding.
+pub(crate) fn get_last_segment(track: &Path) -> &str {
+    track.segments().last().unwrap_or_default()
+}
+
 pub(crate) fn get_track_name(track: &Path) -> String {
-    percent_decode_str(track.segments().last().unwrap_or_default()).decode_utf8_lossy().into()
+    percent_decode_str(get_last_segment(track)).decode_utf8_lossy().into()
 }
 
 pub(crate) fn build_track_path(broadcast: &Prefix, track_name: &str) -> Result<Path, PathError> {

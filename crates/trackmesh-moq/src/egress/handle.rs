@@ -21,6 +21,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct TaskActivity {
     pub busy_duration: Duration,
     pub sweep_time: Instant,
+    /// The bytes per second of the prefetched siblings, and the number of tracks that the limits exclude.
+    pub prefetch: (f64, usize),
 }
 
 /// What ingest asks of the task about the broadcast at a prefix, whose encoder has a source id.
@@ -87,6 +89,11 @@ impl EgressHandle {
 
     pub(crate) fn get_busy_duration(&self) -> Duration {
         self.activity.lock().busy_duration
+    }
+
+    /// Returns the bytes per second of the prefetched siblings, and the number of tracks that the limits exclude.
+    pub(crate) fn get_prefetch_usage(&self) -> (f64, usize) {
+        self.activity.lock().prefetch
     }
 
     pub(crate) fn get_fallback_token(&self) -> Option<String> {

@@ -16,6 +16,10 @@ const REDUCED_EDIT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct Interest {
     /// The listed tracks that have viewers.
     paths: BTreeSet<Path>,
+    /// Tracks that viewers may soon request, most likely first. They get the prefixes that `paths` leave.
+    optional_paths: Vec<Path>,
+    /// Whether a link has refused the number of prefixes, so that no limit is known.
+    omits_optional_paths: bool,
     /// The last known `max_client_prefixes` of the relays.
     max_paths: Option<usize>,
     has_changed: bool,
@@ -41,6 +45,12 @@ impl Interest {
         self.has_changed |= self.paths.remove(path);
     }
 
+    pub(super) fn set_optional_paths(&mut self, paths: Vec<Path>) {
+        if !self.omits_optional_paths && self.optional_paths != paths {
+            (self.optional_paths, self.has_changed) = (paths, true);
+        }
+    }
+
     /// Allows further edits, and returns the paths that exceed the limit of a relay that has just connected.
     pub(super) fn start_interval(&mut self, subscriber: &SubscriberHandle) -> Vec<Path> {
         (self.edit_count, self.max_paths) = (0, subscriber.get_max_prefixes().or(self.max_paths));
@@ -62,6 +72,10 @@ impl Interest {
         let excess_paths = self.start_interval(subscriber);
         if std::mem::take(&mut self.is_too_large) && excess_paths.is_empty() {
             // The limit is that of a link, which no relay states.
+            self.omits_optional_paths = true;
+            if std::mem::take(&mut self.optional_paths).iter().any(|path| !self.paths.contains(path)) {
+                return Vec::new();
+            }
             return self.paths.iter().skip(self.paths.len() * 3 / 4).cloned().collect();
         }
         excess_paths
@@ -73,9 +87,13 @@ impl Interest {
             && self.last_edit_time.is_none_or(|time| time.elapsed() >= self.min_edit_interval)
         {
             self.last_edit_time = Some(Instant::now());
-            subscriber.set_granted_interest(self.paths.iter().cloned().collect());
+            let spare_count = self.max_paths.unwrap_or(0).saturating_sub(self.paths.len());
+            let optional_paths = self.optional_paths.iter().filter(|path| !self.paths.contains(*path));
+            subscriber.set_granted_interest(
+                self.paths.iter().chain(optional_paths.take(spare_count)).cloned().collect(),
+            );
             self.has_changed = false;
-            self.edit_count += 1 + self.paths.len() / PATHS_PER_EDIT;
+            self.edit_count += 1 + (self.paths.len() + self.optional_paths.len()) / PATHS_PER_EDIT;
         }
     }
 }

@@ -17,7 +17,9 @@ mod prefetch;
 mod reconnection;
 mod replacement;
 mod retired_hops;
+mod siblings;
 mod sources;
+mod speculation;
 mod sweep;
 mod switches;
 mod tail;
@@ -51,6 +53,8 @@ use self::interest::Interest;
 pub(crate) use self::lifted_denials::LiftedDenials;
 pub(crate) use self::listing::{BroadcastListing, ListingRequest, serve_listings};
 use self::reconnection::Reconnection;
+use self::siblings::SiblingPrefetch;
+use self::speculation::Speculation;
 use self::sweep::SweepQueue;
 use self::track::EgressTrack;
 use self::viewed_tracks::ViewedTracks;
@@ -92,6 +96,8 @@ pub(crate) struct Egress {
     sweep_queue: SweepQueue,
     viewed_tracks: ViewedTracks,
     interest: Interest,
+    speculation: Speculation,
+    sibling_prefetch: Option<SiblingPrefetch>,
     /// Tracks that have left the listing while their last frames are still on their way.
     ending_tracks: HashSet<Path>,
 }
@@ -119,8 +125,11 @@ impl Egress {
         let mut directory = Directory::new(spawn_origin(moq_net::Hop::random(), pool), request_sender);
         directory.set_denied_prefixes(policy.borrow_and_update().deny_list.prefixes.clone());
         let unlisted_prefix_count = watch::Sender::new(config.prefixes.len());
-        let activity =
-            Arc::new(Mutex::new(TaskActivity { busy_duration: Duration::ZERO, sweep_time: Instant::now() }));
+        let activity = Arc::new(Mutex::new(TaskActivity {
+            busy_duration: Duration::ZERO,
+            sweep_time: Instant::now(),
+            prefetch: Default::default(),
+        }));
         let reconnection = Reconnection::new(config, token, &subscriber);
         let handle = EgressHandle {
             activity: activity.clone(),
@@ -155,6 +164,11 @@ impl Egress {
             sweep_queue: SweepQueue::default(),
             viewed_tracks: ViewedTracks::default(),
             interest: Interest::default(),
+            speculation: Speculation::default(),
+            sibling_prefetch: config
+                .prefetch
+                .clone()
+                .map(|config| SiblingPrefetch::new(config, Instant::now())),
             ending_tracks: HashSet::new(),
         };
         Ok((egress, handle))
@@ -187,6 +201,7 @@ impl Egress {
                 event = self.watcher.receive_event() => self.handle_listing_event(event?),
                 _ = self.request_receiver.recv_many(&mut requests, MAX_QUEUED_REQUESTS) => {
                     requests.drain(..).for_each(|request| self.handle_request(request));
+                    self.update_optional_interest();
                 }
                 Some(StartRequest { path, group, max_age, reply }) = self.start_receiver.recv() => {
                     self.update_writer(&path, |writer| writer.prepare_start(group, max_age, reply))
@@ -236,6 +251,11 @@ impl Egress {
             for encoder in self.directory.find_local_encoders(&path) {
                 // A request that does not fit in the channel times out as not found.
                 let _ = encoder.try_send((get_broadcast_prefix(&path), request.name().into()));
+            }
+            if is_catalog(&path)
+                && let Some(broadcast) = self.directory.get_broadcast(&path)
+            {
+                self.speculation.add_broadcast(&path, &broadcast.tracks, &self.viewed_tracks);
             }
             self.get_track(&path).handle_request(request);
             self.serve_waiting_request(&path);
@@ -352,6 +372,9 @@ impl Egress {
         match event {
             Event::Frame(frame) => {
                 let path = frame.track.clone();
+                if let Some(prefetch) = &mut self.sibling_prefetch {
+                    prefetch.record_frame(&path, frame.payload.len());
+                }
                 let track = self.get_track(&path);
                 track.handle_frame(frame);
                 if track.is_aborted() {
@@ -400,6 +423,7 @@ impl Egress {
         match event {
             ListingEvent::Added { track, .. } => {
                 self.ending_tracks.remove(&track);
+                self.sibling_prefetch.iter_mut().for_each(|prefetch| prefetch.update_listing(&track, true));
                 self.tracks.get_mut(&track).into_iter().for_each(|track| track.denial_time = None);
                 self.directory.update_broadcast(&get_broadcast_prefix(&track), |entry| {
                     _ = entry.tracks.insert(track.clone())
@@ -408,6 +432,7 @@ impl Egress {
             }
             ListingEvent::Removed { track, .. } => {
                 self.ending_tracks.insert(track.clone());
+                self.sibling_prefetch.iter_mut().for_each(|prefetch| prefetch.update_listing(&track, false));
                 self.update_interest(&track);
             }
             ListingEvent::SourceChanged { track, source, is_continuous, previous_state, state, .. } => self
@@ -441,6 +466,13 @@ impl Egress {
         }
     }
 
+    fn update_optional_interest(&mut self) {
+        let prefetched_paths = self.sibling_prefetch.iter().flat_map(|prefetch| &prefetch.selection.paths);
+        let paths = self.speculation.iter_paths().chain(prefetched_paths);
+        self.interest
+            .set_optional_paths(paths.filter(|path| !self.directory.is_denied(path)).cloned().collect());
+    }
+
     fn refuse_excess_track(&mut self, path: &Path) {
         log_limited!(warn, 1, track = %path, "refused a track: viewed tracks exceed the relay's `max_client_prefixes`");
         self.get_track(path).abort_viewers(Refusal::Overloaded.to_wire_error());
@@ -466,6 +498,13 @@ impl Egress {
                 track => self.sweep_queue.push_track(path, track.is_waiting()),
             }
         }
+        self.speculation.remove_expired_tracks();
+        if let Some(prefetch) = &mut self.sibling_prefetch {
+            prefetch.update_selection(Instant::now(), &self.viewed_tracks);
+            self.activity.lock().prefetch =
+                (prefetch.selection.bytes_per_second, prefetch.selection.omitted_count);
+        }
+        self.update_optional_interest();
         self.activity.lock().sweep_time = Instant::now();
     }
 }

@@ -9,6 +9,7 @@ mod cold_tracks;
 mod continuity;
 mod encoder_sessions;
 mod fetches;
+mod flips;
 mod ingest;
 mod isolation;
 mod lifts;
