@@ -10,6 +10,8 @@ pub(crate) struct Batch<'a> {
     bytes: &'a mut Vec<u8>,
     /// The bytes before this index belong to the driver.
     start: usize,
+    /// The bytes from `start` that belong to earlier batches of the session.
+    staged_bytes: usize,
     max_bytes: usize,
     record_bytes: usize,
     /// The length from which it takes no record or route change (L7).
@@ -24,6 +26,7 @@ impl<'a> Batch<'a> {
         Self {
             start: bytes.len(),
             bytes,
+            staged_bytes: 0,
             max_bytes,
             record_bytes: 0,
             window_bytes: usize::MAX,
@@ -41,10 +44,18 @@ impl<'a> Batch<'a> {
         self.bytes.len() + self.shared_bytes
     }
 
+    /// Moves as much of `staged_output` as fits into an empty batch. It does not count toward [`Self::len`].
+    #[cold]
+    pub fn move_staged_bytes(&mut self, staged_output: &mut Vec<u8>) {
+        self.staged_bytes = staged_output.len().min(self.count_free_bytes());
+        self.bytes.extend_from_slice(&staged_output[..self.staged_bytes]);
+        *staged_output = staged_output.split_off(self.staged_bytes);
+    }
+
     /// Applies the limits of a session's send window.
     #[inline]
     pub fn set_window(&mut self, (batch_bytes, window_bytes): (usize, usize)) {
-        self.max_bytes = self.max_bytes.min(self.start.saturating_add(batch_bytes));
+        self.max_bytes = self.max_bytes.min((self.start + self.staged_bytes).saturating_add(batch_bytes));
         self.window_bytes = window_bytes;
     }
 
@@ -54,7 +65,7 @@ impl<'a> Batch<'a> {
     }
 
     pub fn len(&self) -> usize {
-        self.get_end() - self.start
+        self.get_end() - self.start - self.staged_bytes
     }
 
     pub fn count_control_bytes(&self) -> usize {

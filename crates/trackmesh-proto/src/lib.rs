@@ -18,6 +18,7 @@ pub mod dial;
 mod endpoint;
 mod engine;
 mod flush;
+mod handoff;
 mod ids;
 mod interest;
 pub mod limits;
@@ -58,11 +59,15 @@ pub use config::{ClientConfig, ConfigError, Limits, RelayConfig, Timers};
 pub use cpu_monitor::{CpuLoad, CpuMonitor, ThreadTimes};
 pub use endpoint::{Credential, Endpoint, OutputStatus, PeerKind, SessionEvent, SessionOptions};
 pub use engine::SessionListing;
+pub use handoff::WorkerId;
 pub use ids::{Alias, EditId, Epoch, FetchId, GapReason, OriginId, RelayId, RelayIdError, Seq, SessionId};
 pub use interest::{EditError, PrefixSet};
 pub use path::{Path, PathError, Prefix};
 pub use publisher::{PublishError, PublisherCore, PublisherHealth, TrackHandle, TrackOptions};
-pub use relay::{Authorizer, EXPIRY_CHECK_INTERVAL, Grant, RelayCore, TokenIdentity, TrackScan, TrackView};
+pub use relay::{
+    Authorizer, EXPIRY_CHECK_INTERVAL, Grant, RelayCore, RelayWorker, TokenIdentity, TrackScan, TrackView,
+    WorkerTurn,
+};
 pub use scope::{InterestClass, Scope};
 pub use shared_runs::SharedRuns;
 pub use source::{DEFAULT_PRIORITY, Source, SourceHistory, check_source_priority};

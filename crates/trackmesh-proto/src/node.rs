@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::context::Context;
+use crate::handoff::Mailbox;
 use crate::session::SessionTable;
 use crate::slot::Slot;
 use crate::{CloseReason, SessionEvent, SessionId, Timers, Timestamp};
@@ -13,12 +14,13 @@ pub(crate) struct Node {
     pub events: VecDeque<SessionEvent>,
     /// Sessions that the role has asked to close.
     pub pending_closes: Vec<(SessionId, CloseReason)>,
+    pub mailbox: Mailbox,
 }
 
 impl Node {
     pub fn new(context: Context) -> Self {
-        let (sessions, events, pending_closes) = Default::default();
-        Self { context, sessions, events, pending_closes }
+        let (sessions, events, pending_closes, mailbox) = Default::default();
+        Self { context, sessions, events, pending_closes, mailbox }
     }
 
     #[inline]

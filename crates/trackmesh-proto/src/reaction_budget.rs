@@ -29,7 +29,7 @@ pub(crate) struct ReactionBudget {
 }
 
 /// Why a relay is behind.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 struct Shortage {
     /// The number of links from that relay to the one that is short of CPU.
     distance: u8,
@@ -55,6 +55,14 @@ impl ReactionBudget {
                 .is_none_or(|shortage| distance <= shortage.distance || now >= shortage.expires_at)
         {
             self.shortages.insert(slot, Shortage { distance, expires_at: now + SHORTAGE_MEMORY });
+        }
+    }
+
+    /// Replaces the shortage of the relay in `slot` by the one in `other`.
+    pub fn copy_shortage(&mut self, other: &Self, slot: Slot) {
+        match other.shortages.get(&slot) {
+            Some(shortage) => _ = self.shortages.insert(slot, *shortage),
+            None => self.remove_session(slot),
         }
     }
 

@@ -76,6 +76,70 @@ impl<T> IndexMut<Slot> for SlotTable<T> {
     }
 }
 
+/// A value for some of the slots. Each thread of a relay has few of them, so an absent one costs only a pointer.
+#[derive(Debug)]
+pub(crate) struct SlotMap<T> {
+    values: Vec<Option<Box<T>>>,
+    value_count: usize,
+}
+
+impl<T> Default for SlotMap<T> {
+    fn default() -> Self {
+        Self { values: Vec::new(), value_count: 0 }
+    }
+}
+
+impl<T> SlotMap<T> {
+    pub fn is_empty(&self) -> bool {
+        self.value_count == 0
+    }
+
+    #[inline]
+    pub fn get(&self, slot: Slot) -> Option<&T> {
+        self.values.get(slot.index())?.as_deref()
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, slot: Slot) -> Option<&mut T> {
+        self.values.get_mut(slot.index())?.as_deref_mut()
+    }
+
+    pub fn insert(&mut self, slot: Slot, value: Box<T>) {
+        if slot.index() >= self.values.len() {
+            self.values.resize_with(slot.index() + 1, || None);
+        }
+        self.value_count += usize::from(self.values[slot.index()].replace(value).is_none());
+    }
+
+    pub fn remove(&mut self, slot: Slot) -> Option<Box<T>> {
+        self.values.get_mut(slot.index())?.take().inspect(|_| self.value_count -= 1)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> + Clone {
+        self.values.iter().filter_map(Option::as_deref)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.values.iter_mut().filter_map(Option::as_deref_mut)
+    }
+}
+
+impl<T> Index<Slot> for SlotMap<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, slot: Slot) -> &T {
+        self.get(slot).expect("the slot has a value")
+    }
+}
+
+impl<T> IndexMut<Slot> for SlotMap<T> {
+    #[inline]
+    fn index_mut(&mut self, slot: Slot) -> &mut T {
+        self.get_mut(slot).expect("the slot has a value")
+    }
+}
+
 /// A FIFO queue that holds each slot at most once.
 #[derive(Debug, Default)]
 pub(crate) struct SlotQueue {
@@ -92,6 +156,10 @@ impl SlotQueue {
         if !std::mem::replace(&mut self.is_queued[slot.index()], true) {
             self.slots.push_back(slot);
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
     }
 
     pub fn pop(&mut self) -> Option<Slot> {

@@ -79,6 +79,10 @@ impl Default for Statistics {
     }
 }
 
+fn add_counts<const N: usize>(totals: &mut [u64; N], counts: [u64; N]) {
+    totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
+}
+
 impl Statistics {
     #[inline]
     pub fn add(&mut self, counter: Counter, amount: u64) {
@@ -100,6 +104,20 @@ impl Statistics {
 
     pub fn count_close(&mut self, code: CloseCode) {
         self.closes[code as usize] += 1;
+    }
+
+    /// Adds the totals of `other`, and resets them.
+    pub fn move_from(&mut self, other: &mut Self) {
+        let Self { counters, gaps, closes, join_time, marker_time, lag } = std::mem::take(other);
+        add_counts(&mut self.counters, counters);
+        add_counts(&mut self.gaps, gaps);
+        add_counts(&mut self.closes, closes);
+        for (total, histogram) in
+            [(&mut self.join_time, join_time), (&mut self.marker_time, marker_time), (&mut self.lag, lag)]
+        {
+            add_counts(&mut total.bucket_counts, histogram.bucket_counts);
+            total.sum = total.sum.saturating_add(histogram.sum);
+        }
     }
 
     pub fn to_metrics(&self) -> Metrics {

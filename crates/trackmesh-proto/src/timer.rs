@@ -90,6 +90,17 @@ pub(crate) enum Timer {
     GroupFetches,
 }
 
+impl Timer {
+    /// Returns the session whose responder it concerns, if only the thread that serves that session should handle it.
+    #[inline]
+    pub fn get_responder_slot(self) -> Option<Slot> {
+        match self {
+            Self::CursorExpiry(slot) | Self::RouteWindow(slot) | Self::Pause(slot, _) => Some(slot),
+            _ => None,
+        }
+    }
+}
+
 /// Each lane gets its own work budget, because hundreds of thousands of tracks can time out together.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum TimerQueue {

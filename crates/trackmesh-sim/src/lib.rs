@@ -19,7 +19,7 @@ use trackmesh_proto::{Path, PrefixSet};
 
 pub use oracle::{CheckResult, TrackId, Violation};
 pub use simulation::{Simulation, TrackPattern};
-pub use world::{HostConfig, HostId, LinkConfig, NodeConfig, NodeId, Observation, World};
+pub use world::{HostConfig, HostId, LinkConfig, NodeConfig, NodeId, Observation, WorkerConfig, World};
 
 /// Shorthand for [`Duration::from_millis`].
 pub const fn millis(count: u64) -> Duration {

@@ -22,6 +22,9 @@ struct Arguments {
     /// Add edits that never stop during the faults.
     #[arg(long, conflicts_with = "dense")]
     storm: bool,
+    /// Give each relay this many workers, between which its sessions move at random.
+    #[arg(long, default_value_t = 0, conflicts_with = "load")]
+    workers: usize,
     /// Run the scenario in this file instead of a seed.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["seed", "dense", "storm", "count", "counters", "digests"])]
     load: Option<PathBuf>,
@@ -46,12 +49,13 @@ struct Arguments {
 }
 
 impl Arguments {
-    fn select_generator(&self) -> fn(u64) -> Scenario {
-        match (self.dense, self.storm) {
+    fn generate_scenario(&self, seed: u64) -> Scenario {
+        let generate = match (self.dense, self.storm) {
             (true, _) => Scenario::generate_dense,
             (_, true) => Scenario::generate_storm,
             _ => Scenario::generate,
-        }
+        };
+        Scenario { worker_count: self.workers, ..generate(seed) }
     }
 }
 
@@ -66,7 +70,7 @@ fn main() -> anyhow::Result<ExitCode> {
 fn replay_scenario(arguments: &Arguments) -> anyhow::Result<bool> {
     let mut scenario = match &arguments.load {
         Some(path) => Scenario::load_file(path)?,
-        None => arguments.select_generator()(arguments.seed),
+        None => arguments.generate_scenario(arguments.seed),
     };
     if arguments.shrink {
         scenario = shrink_scenario(scenario);
@@ -89,10 +93,9 @@ fn replay_scenario(arguments: &Arguments) -> anyhow::Result<bool> {
 fn run_batch(arguments: &Arguments) -> bool {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.threads);
     pool.build_global().expect("the thread pool starts");
-    let report = run_seeds(
-        arguments.seed..arguments.seed.saturating_add(arguments.count),
-        arguments.select_generator(),
-    );
+    let report = run_seeds(arguments.seed..arguments.seed.saturating_add(arguments.count), |seed| {
+        arguments.generate_scenario(seed)
+    });
     if arguments.counters {
         for ((category, name), count) in &report.counters {
             println!("{count:>14} {category}.{name}");

@@ -178,7 +178,7 @@ pub fn run_scenarios(scenarios: impl IntoParallelIterator<Item = Scenario>) -> R
 }
 
 /// Runs the result of `generate_scenario` for each of `seeds`.
-pub fn run_seeds(seeds: Range<u64>, generate_scenario: fn(u64) -> Scenario) -> Report {
+pub fn run_seeds(seeds: Range<u64>, generate_scenario: impl Fn(u64) -> Scenario + Send + Sync) -> Report {
     run_scenarios(seeds.into_par_iter().map(generate_scenario))
 }
 

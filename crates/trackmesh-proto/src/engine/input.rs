@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::{Engine, Role};
 use crate::budget::{Work, WorkBudget};
+use crate::handoff::{InputOwner, WorkerCommand};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::{InboundChunk, PREFETCH_LENGTH};
@@ -71,7 +72,13 @@ impl<R: Role> Engine<R> {
         let (Some(session), context) = (self.node.sessions.get_mut(slot), &mut self.node.context) else {
             return;
         };
-        session.has_spent_budget = !context.budget.has_capacity();
+        if !R::IS_WORKER {
+            session.has_spent_budget = !context.budget.has_capacity();
+            let is_finished = session.backlog.is_empty() && !session.has_spent_budget;
+            session.handoff.input_owner = if is_finished { InputOwner::Worker } else { InputOwner::Core };
+        } else if session.handoff.input_owner == InputOwner::Worker {
+            session.has_spent_budget = !context.budget.has_capacity();
+        }
         if !session.is_usable {
             self.schedule_check(slot, now + RECOVERY_CHECK_DELAY);
         }
@@ -95,6 +102,11 @@ impl<R: Role> Engine<R> {
 
     fn decode_with_backlog(&mut self, id: SessionId, input: &[u8]) -> Result<(), Close> {
         let slot = Slot::from(id);
+        if self.is_input_left_to_core(slot) {
+            self.node.sessions[slot].backlog.push_back(input);
+            self.pass_input_to_core(slot);
+            return Ok(());
+        }
         if self.node.sessions[slot].has_spent_budget {
             self.role.prepare_input(&mut self.node.context, slot)?;
             self.role.process_events(&mut self.node);
@@ -104,21 +116,40 @@ impl<R: Role> Engine<R> {
         if let Some(session) = self.node.sessions.get_mut(slot) {
             session.backlog.push_back(remainder);
         }
-        while let Some(session) = self.node.sessions.get_mut(slot) {
+        while !self.is_input_left_to_core(slot)
+            && let Some(session) = self.node.sessions.get_mut(slot)
+        {
             let Some(chunk) = session.backlog.pop_front() else {
                 return session.deferred_close.take().map_or(Ok(()), |reason| Err(Close::Local(reason)));
             };
             let remainder = self.decode_input(id, &chunk)?;
             if !remainder.is_empty() {
                 self.node.sessions[slot].backlog.push_front(chunk.slice_ref(remainder));
-                self.node.context.schedule_work(Timer::Input(slot));
+                if !self.is_input_left_to_core(slot) {
+                    self.node.context.schedule_work(Timer::Input(slot));
+                }
                 break;
             }
         }
         Ok(())
     }
 
-    /// Returns the input for which the work budget had no capacity.
+    #[inline]
+    fn is_input_left_to_core(&self, slot: Slot) -> bool {
+        R::IS_WORKER && self.node.sessions[slot].handoff.input_owner != InputOwner::Worker
+    }
+
+    /// Returns whether this thread handles `message`. Otherwise it leaves the session's input to the core.
+    #[inline]
+    fn accept_message(&mut self, slot: Slot, message: &Message<'_>) -> bool {
+        let is_accepted = !R::IS_WORKER || self.role.accepts_message(&self.node.sessions[slot], message);
+        if !is_accepted {
+            self.pass_input_to_core(slot);
+        }
+        is_accepted
+    }
+
+    /// Returns the input for which the work budget had no capacity, or that is left to the core.
     fn decode_input<'a>(&mut self, id: SessionId, input: &'a [u8]) -> Result<&'a [u8], Close> {
         let remainder =
             if self.node.context.budget.has_capacity() { self.decode_messages(id, input)? } else { input };
@@ -140,6 +171,11 @@ impl<R: Role> Engine<R> {
             let extension_bytes = old_length.max(MIN_EXTENSION_BYTES).min(input.len());
             partial.extend_from_slice(&input[..extension_bytes]);
             if let Some((message, length)) = Message::decode(&partial)? {
+                if !self.accept_message(slot, &message) {
+                    partial.truncate(old_length);
+                    self.node.sessions[slot].partial_input = partial;
+                    return Ok(input);
+                }
                 self.handle_message(id, message, length)?;
                 (partial, input) = (Vec::new(), &input[length - old_length..]);
             } else {
@@ -150,7 +186,9 @@ impl<R: Role> Engine<R> {
             if !self.node.context.budget.has_capacity() {
                 return Ok(input);
             }
-            if let chunk_bytes @ 1.. = self.handle_chunks(id, input)? {
+            if !R::IS_WORKER
+                && let chunk_bytes @ 1.. = self.handle_chunks(id, input)?
+            {
                 input = &input[chunk_bytes..];
                 continue;
             }
@@ -159,6 +197,9 @@ impl<R: Role> Engine<R> {
                 self.node.sessions[slot].partial_input = partial;
                 break;
             };
+            if !self.accept_message(slot, &message) {
+                return Ok(input);
+            }
             self.handle_message(id, message, length)?;
             input = &input[length..];
         }
@@ -310,6 +351,7 @@ impl<R: Role> Engine<R> {
         let session = &mut self.node.sessions[Slot::from(id)];
         (session.peer, session.heartbeats.is_ack_due) = (Some(hello), true);
         self.node.context.urgent.push(id.into());
+        self.notify_worker(id.into(), WorkerCommand::AddSession(id.into()));
         self.role.handle_established(&mut self.node, id)
     }
 }

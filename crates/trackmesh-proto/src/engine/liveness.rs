@@ -7,6 +7,7 @@ use super::local_stalls::MIN_STALL_DURATION;
 use super::{Engine, Role};
 use crate::budget::Work;
 use crate::context::Context;
+use crate::handoff::{InputOwner, WorkerCommand};
 use crate::outbox::{MAX_OUTBOX_BYTES, Outbox};
 use crate::session::Session;
 use crate::slot::Slot;
@@ -34,6 +35,17 @@ fn is_shortage_likely(session: &Session, context: &Context, is_client: bool) -> 
 }
 
 impl<R: Role> Engine<R> {
+    /// Follows the addition of a session. Returns the time of the next [`Timer::Heartbeat`].
+    pub(super) fn schedule_periodic_work(&mut self) -> Timestamp {
+        let (period, context) = (get_heartbeat_period::<R>(&self.node), &mut self.node.context);
+        if context.timer_table.get(Timer::Heartbeat).is_none() {
+            self.check_schedule.set_start(context.now + context.timers.heartbeat_interval);
+        }
+        let heartbeat_at = self.check_schedule.get_next_heartbeat(context.now, period);
+        context.timer_table.set_if_earlier(Timer::Heartbeat, heartbeat_at);
+        heartbeat_at
+    }
+
     /// Handles [`Timer::Heartbeat`], which runs while there is a session.
     pub(super) fn run_periodic_work(&mut self) {
         let (period, context) = (get_heartbeat_period::<R>(&self.node), &mut self.node.context);
@@ -52,7 +64,7 @@ impl<R: Role> Engine<R> {
         while self.node.context.budget.has_capacity()
             && let Some((time, slot)) = self.check_schedule.pop_expired(self.node.now())
         {
-            let session = self.node.sessions.get_mut(slot);
+            let session = self.node.sessions.get_local_mut(slot);
             if session
                 .is_some_and(|session| session.heartbeats.check_at.take_if(|valid| *valid == time).is_some())
             {
@@ -73,9 +85,15 @@ impl<R: Role> Engine<R> {
         let time = if tick > context.now { tick } else { deadline };
         if heartbeats.check_at.is_none_or(|check_at| time < check_at) {
             heartbeats.check_at = Some(time);
-            self.check_schedule.insert(time, slot);
-            context.timer_table.set_if_earlier(Timer::Liveness, time);
+            if !self.notify_worker(slot, WorkerCommand::ScheduleCheck(slot, time)) {
+                self.insert_check(slot, time);
+            }
         }
+    }
+
+    pub(super) fn insert_check(&mut self, slot: Slot, time: Timestamp) {
+        self.check_schedule.insert(time, slot);
+        self.node.context.timer_table.set_if_earlier(Timer::Liveness, time);
     }
 
     /// Examines a session, `delay` later than scheduled.
@@ -120,10 +138,13 @@ impl<R: Role> Engine<R> {
         let unusable_at = since + timers.unusable_timeout.saturating_add(extension);
         let close_at = since + close_timeout;
         let is_usable = now < unusable_at;
-        // The peer's answer may be among the input that has waited for as long as this check.
-        let must_postpone = delay > MIN_STALL_DURATION
-            && (now >= close_at || (session.is_usable && !is_usable))
-            && !session.heartbeats.is_timeout_postponed;
+        // The peer's answer may be among the input that waits for the core, or has waited for as long as this check.
+        let has_timed_out = now >= close_at || (session.is_usable && !is_usable);
+        if R::IS_WORKER && has_timed_out && session.handoff.input_owner == InputOwner::AwaitedCore {
+            return Some(now + MIN_STALL_DURATION);
+        }
+        let must_postpone =
+            delay > MIN_STALL_DURATION && has_timed_out && !session.heartbeats.is_timeout_postponed;
         session.heartbeats.is_timeout_postponed = must_postpone;
         if must_postpone {
             return Some(now + delay.min(timers.heartbeat_interval));

@@ -62,7 +62,7 @@ impl<R: Role> Engine<R> {
         let now = self.node.now();
         self.node
             .sessions
-            .iter_mut()
+            .iter_local_mut()
             .for_each(|session| session.detector.discount_local_stall(now, duration));
     }
 

@@ -3,6 +3,7 @@
 
 mod check_schedule;
 mod flush;
+mod handoff;
 mod input;
 mod liveness;
 mod local_stalls;
@@ -11,13 +12,14 @@ mod role;
 mod snapshot;
 mod suspension;
 
-use self::check_schedule::{CheckSchedule, get_heartbeat_period};
+use self::check_schedule::CheckSchedule;
 pub(crate) use self::role::Role;
 pub use self::snapshot::SessionListing;
 pub(crate) use self::snapshot::create_snapshot_budget;
 use self::suspension::ClockCorrection;
 use crate::batch::Batch;
 use crate::budget::{Work, WorkBudget};
+use crate::handoff::WorkerCommand;
 use crate::node::Node;
 use crate::session::Session;
 use crate::timer::{Timer, TimerQueue};
@@ -34,7 +36,7 @@ pub(crate) struct Engine<R> {
     clock_correction: ClockCorrection,
 }
 
-impl<R: Role> Engine<R> {
+impl<R> Engine<R> {
     pub fn new(node: Node, role: R) -> Self {
         Self {
             node,
@@ -46,6 +48,28 @@ impl<R: Role> Engine<R> {
         }
     }
 
+    #[inline]
+    pub fn with_role<T>(self, role: T) -> Engine<T> {
+        let Self { node, role: _, session_count, cpu_sampled_at, check_schedule, clock_correction } = self;
+        Engine { node, role, session_count, cpu_sampled_at, check_schedule, clock_correction }
+    }
+
+    #[inline]
+    pub fn poll_timeout(&self) -> Timestamp {
+        match self.get_next_deadline().max(self.node.now()) {
+            Timestamp::MAX => Timestamp::MAX,
+            deadline => deadline.saturating_sub(self.clock_correction.offset),
+        }
+    }
+
+    fn get_next_deadline(&self) -> Timestamp {
+        let [sessions, tracks] =
+            TimerQueue::ALL.map(|queue| self.node.context.timer_table.get_next_deadline(queue));
+        sessions.min(tracks)
+    }
+}
+
+impl<R: Role> Engine<R> {
     /// Runs an application's call at time `now`, then processes its consequences.
     #[inline]
     pub fn update<T>(&mut self, now: Timestamp, change: impl FnOnce(&mut R, &mut Node) -> T) -> T {
@@ -66,12 +90,7 @@ impl<R: Role> Engine<R> {
             self.node.context.urgent.push(slot);
         }
         self.node.sessions.insert(Session::new(now, id, options));
-        let (period, context) = (get_heartbeat_period::<R>(&self.node), &mut self.node.context);
-        if context.timer_table.get(Timer::Heartbeat).is_none() {
-            self.check_schedule.set_start(now + context.timers.heartbeat_interval);
-        }
-        let heartbeat_at = self.check_schedule.get_next_heartbeat(now, period);
-        context.timer_table.set_if_earlier(Timer::Heartbeat, heartbeat_at);
+        let heartbeat_at = self.schedule_periodic_work();
         self.schedule_check(slot, heartbeat_at);
         self.update(driver_time, |role, node| role.handle_opened(node, id));
         id
@@ -100,6 +119,7 @@ impl<R: Role> Engine<R> {
                 && let Some(timer) = self.node.context.timer_table.pop_expired(queue, self.node.context.now)
             {
                 match timer {
+                    _ if self.forward_timer(timer) => {}
                     Timer::Heartbeat => self.run_periodic_work(),
                     Timer::Liveness => self.check_due_sessions(),
                     // `poll_writable` flushes, so that the records of further input can share the write.
@@ -114,25 +134,14 @@ impl<R: Role> Engine<R> {
         }
     }
 
-    #[inline]
-    pub fn poll_timeout(&self) -> Timestamp {
-        match self.get_next_deadline().max(self.node.now()) {
-            Timestamp::MAX => Timestamp::MAX,
-            deadline => deadline.saturating_sub(self.clock_correction.offset),
-        }
-    }
-
-    fn get_next_deadline(&self) -> Timestamp {
-        let [sessions, tracks] =
-            TimerQueue::ALL.map(|queue| self.node.context.timer_table.get_next_deadline(queue));
-        sessions.min(tracks)
-    }
-
     /// Lets the role act on its events, and closes the sessions that it asks to close.
     #[inline]
     fn dispatch_events(&mut self) {
         loop {
             self.role.process_events(&mut self.node);
+            if R::IS_WORKER {
+                return self.pass_closes_to_core();
+            }
             let Some((id, reason)) = self.node.pending_closes.pop() else { return };
             self.release_session(id, reason, false);
         }
@@ -143,14 +152,17 @@ impl<R: Role> Engine<R> {
         let Some(slot) = self.node.find_slot(id) else { return };
         let mut final_output = Vec::new();
         if !is_remote {
+            final_output = std::mem::take(&mut self.node.sessions[slot].handoff.staged_output);
+            let max_bytes = final_output.len() + 2 * crate::limits::MAX_BATCH_BYTES;
             // Edits before an invalid one still get their markers.
-            self.write_replies(slot, &mut Batch::new(&mut final_output, 2 * crate::limits::MAX_BATCH_BYTES));
+            self.write_replies(slot, &mut Batch::new(&mut final_output, max_bytes));
             if let Some(delay) = reason.retry_after {
                 SessionMessage::RetryAfter(delay).encode(&mut final_output);
             }
             SessionMessage::Close(reason.clone()).encode(&mut final_output);
         }
         let reason = self.role.reconcile_close(&self.node, slot, reason);
+        self.notify_worker(slot, WorkerCommand::RemoveSession(slot));
         let mut session = self.node.sessions.remove(slot);
         session.is_closed_by_peer = is_remote;
         self.role.handle_closed(&mut self.node, &session, &reason);

@@ -4,6 +4,7 @@
 use super::{Engine, Role};
 use crate::batch::Batch;
 use crate::budget::WorkBudget;
+use crate::handoff::InputOwner;
 use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::statistics::Counter;
@@ -15,20 +16,41 @@ impl<R: Role> Engine<R> {
     pub fn poll_writable(&mut self, now: Timestamp) -> Option<SessionId> {
         self.advance_clock(now);
         self.flush_deferred_output();
-        let node = &mut self.node;
         loop {
-            let slot = node.context.urgent.pop()?;
-            if let Some(session) = node.sessions.get_mut(slot).filter(|session| !session.is_writable) {
+            let slot = self.node.context.urgent.pop()?;
+            if self.node.sessions.find_worker(slot).is_some() {
+                self.wake_worker_session(slot);
+            } else if let Some(session) =
+                self.node.sessions.get_mut(slot).filter(|session| !session.is_writable)
+            {
                 session.is_writable = true;
                 return Some(session.id);
             }
         }
     }
 
-    /// Each step writes only while the batch has capacity, so a later part never overtakes an earlier one.
     pub fn poll_output(&mut self, now: Timestamp, id: SessionId, batch: &mut Batch<'_>) -> OutputStatus {
-        let now = self.advance_clock(now);
-        let Some(slot) = self.node.find_slot(id) else { return OutputStatus::Idle };
+        self.advance_clock(now);
+        let (slot, sessions) = (Slot::from(id), &mut self.node.sessions);
+        let session = sessions.get_local_mut(slot).filter(|session| session.id == id);
+        if session.is_none_or(|session| session.handoff.input_owner == InputOwner::Nobody) {
+            return OutputStatus::Idle;
+        }
+        if !self.write_staged_output(slot, batch) {
+            return OutputStatus::More;
+        }
+        let (_, has_more) = self.write_batch(slot, batch);
+        self.node.sessions[slot].is_writable = has_more;
+        self.node.context.deferred.handle_write(slot, batch.len());
+        self.dispatch_events();
+        if has_more { OutputStatus::More } else { OutputStatus::Idle }
+    }
+
+    /// Returns whether output is left, and whether that can follow without an `ACK`.
+    /// Each step writes only while the batch has capacity, so a later part never overtakes an earlier one.
+    #[inline]
+    pub(super) fn write_batch(&mut self, slot: Slot, batch: &mut Batch<'_>) -> (bool, bool) {
+        let (now, id) = (self.node.now(), self.node.sessions[slot].id);
         self.node.context.budget = WorkBudget::default();
         self.update_heartbeat_request(slot);
         let progress = self.node.sessions[slot].get_progress(now);
@@ -55,10 +77,7 @@ impl<R: Role> Engine<R> {
         session.control_bytes_sent += control_bytes;
         session.detector.handle_output(now, batch.len());
         session.shares.handle_batch(batch.len());
-        session.is_writable = has_more;
-        self.node.context.deferred.handle_write(slot, batch.len());
-        self.dispatch_events();
-        if has_more { OutputStatus::More } else { OutputStatus::Idle }
+        (has_output, has_more)
     }
 
     #[inline]

@@ -14,7 +14,7 @@ use crate::slot::Slot;
 use crate::store::InboundChunk;
 use crate::store::TrackStore;
 use crate::timer::Timer;
-use crate::wire::{Hello, SessionMessage, TrackMessage};
+use crate::wire::{Hello, Message, SessionMessage, TrackMessage};
 use crate::{CloseReason, CpuLoad, SessionId};
 
 /// Callbacks of an [`super::Engine`]. An error closes the session with that reason.
@@ -22,6 +22,23 @@ pub(crate) trait Role {
     const IS_CLIENT: bool = true;
     /// Whether its clock follows those of its relays across a suspension of its host.
     const CORRECTS_SUSPENSIONS: bool = false;
+    /// Whether it is a worker of a relay, which passes closes and some input and timers to the core.
+    const IS_WORKER: bool = false;
+
+    /// Returns whether a worker can handle `message`. Otherwise the core decodes it, and the input that follows it.
+    fn accepts_message(&self, _session: &Session, _message: &Message<'_>) -> bool {
+        true
+    }
+
+    /// Returns whether [`Self::write_output`] still has output for a worker's session, even if none is due.
+    fn has_core_output(&self, _session: &Session) -> bool {
+        false
+    }
+
+    /// Returns whether it may have output for a worker's session that [`Self::has_core_output`] does not cover.
+    fn may_have_core_output(&self, _session: &Session) -> bool {
+        false
+    }
 
     fn handle_opened(&mut self, node: &mut Node, session: SessionId);
 

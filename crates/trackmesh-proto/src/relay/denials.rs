@@ -178,6 +178,10 @@ impl Denials {
         true
     }
 
+    pub fn has_unreviewed_paths(&self, slot: Slot) -> bool {
+        self.unreviewed_paths.contains_key(&slot)
+    }
+
     pub fn remove_session(&mut self, slot: Slot) {
         self.unreviewed_paths.remove(&slot);
     }

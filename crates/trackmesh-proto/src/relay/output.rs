@@ -3,13 +3,14 @@
 use super::role::Relay;
 use crate::SessionId;
 use crate::batch::Batch;
-use crate::budget::WorkBudget;
-use crate::context::Context;
+use crate::limits::MAX_BATCH_BYTES;
 use crate::node::Node;
 use crate::responder::RouteChanges;
 use crate::slot::Slot;
-use crate::timer::Timer;
 use crate::wire::SessionMessage;
+
+/// The rest of a worker's staged output is kept for `ROUTING`, which blocks route changes while it waits.
+const MAX_STAGED_REQUEST_BYTES: usize = MAX_BATCH_BYTES / 2;
 
 impl Relay {
     /// Writes session messages, routing messages, edits and fetches. Returns whether more may be due.
@@ -28,41 +29,41 @@ impl Relay {
             }
         }
         // `GRANT` and `ROUTING` are outside the share, because a route change must not overtake them.
-        let has_records = self.forwarder.get_fan_out()[slot].has_queued_records();
-        node.sessions[slot].shares.control.limit_output(batch, has_records, |batch| {
-            self.forwarder.write_edits(context, slot, batch);
-            self.forwarder.write_fetches(context, slot, batch);
+        let (has_records, is_local) = (
+            self.forwarder.get_fan_out()[slot].has_queued_records(),
+            node.sessions.find_worker(slot).is_none(),
+        );
+        let session = &mut node.sessions[slot];
+        session.handoff.blocks_route_changes = !is_local && !batch.has_capacity();
+        let max_bytes = match is_local {
+            true => usize::MAX,
+            false => MAX_STAGED_REQUEST_BYTES.saturating_sub(session.handoff.staged_output.len()),
+        };
+        batch.with_limit(max_bytes, |batch| {
+            session.shares.control.limit_output(batch, has_records, |batch| {
+                self.forwarder.write_edits(context, slot, batch);
+                self.forwarder.write_fetches(context, slot, batch);
+            })
         })
     }
 
-    /// Writes route changes and records. Returns whether more is due.
+    #[inline]
+    pub fn has_unsent_grant(&self, session: SessionId) -> bool {
+        matches!(self.unsent_messages.get(&session), Some(SessionMessage::Grant(_)))
+    }
+
+    /// Writes route changes and records, unless a worker can. Returns whether more is due.
     pub fn write_tracks(&mut self, node: &mut Node, slot: Slot, batch: &mut Batch<'_>) -> bool {
-        let is_admitted = self.load_admission.is_admitted(slot) || self.try_admit(node, slot);
-        let (context, window) = (&mut node.context, &mut self.route_windows[slot]);
-        // Edits must not starve joins.
-        context.budget = WorkBudget::default();
-        let window_deadline = window.as_ref().and_then(|window| window.get_blocking_deadline(context.now));
-        let route_changes = if window_deadline.is_none() && is_admitted {
+        let is_admitted = self.load_admission.is_admitted(slot);
+        if is_admitted && node.sessions.find_worker(slot).is_some() {
+            return false;
+        }
+        let route_changes = if is_admitted || self.try_admit(node, slot) {
             RouteChanges::Allowed
         } else {
             RouteChanges::Blocked
         };
-        let has_more =
-            self.forwarder.poll_transmit(context, slot, batch, route_changes) || !batch.has_capacity();
-        let responder = &self.forwarder.get_fan_out()[slot];
-        let stream_bytes = node.sessions[slot].detector.count_sent_bytes() + batch.len() as u64;
-        if let Some(window) = window
-            && window.try_probe(context.now, stream_bytes, responder.get_state().count_route_changes())
-        {
-            batch.write_session_message(SessionMessage::Ping);
-        }
-        if !has_more
-            && responder.has_route_changes()
-            && let Some(deadline) = window_deadline
-        {
-            context.timer_table.set(Timer::RouteWindow(slot), deadline);
-        }
-        has_more
+        self.forwarder.write_tracks(&mut node.context, &node.sessions[slot], batch, route_changes)
     }
 
     /// Returns whether a subscriber that has had no track may be sent routes (L9).
@@ -77,13 +78,6 @@ impl Relay {
                     node.pending_closes.push((node.sessions[slot].id, reason));
                     false
                 })
-    }
-
-    /// Wakes a session whose route window may have opened (E9).
-    pub fn wake_route_changes(&self, context: &mut Context, slot: Slot) {
-        if self.forwarder.get_fan_out()[slot].has_route_changes() {
-            context.urgent.push(slot);
-        }
     }
 }
 

@@ -15,7 +15,6 @@ use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
 use super::load_admission::LoadAdmission;
 use super::origin::OriginTracks;
-use super::route_window::RouteWindow;
 use crate::batch::Batch;
 use crate::context::Context;
 use crate::engine::Role;
@@ -24,7 +23,7 @@ use crate::requester::Requester;
 use crate::responder::Responder;
 use crate::routing::Router;
 use crate::session::{HeartbeatNeed, Session};
-use crate::slot::{Slot, SlotTable};
+use crate::slot::Slot;
 use crate::store::InboundChunk;
 use crate::store::TrackStore;
 use crate::timer::Timer;
@@ -63,8 +62,6 @@ pub(super) struct Relay {
     /// Since when the relay has had no usable link.
     pub isolated_at: Option<Timestamp>,
     pub has_had_link: bool,
-    /// Only a subscriber's session has one.
-    pub route_windows: SlotTable<Option<RouteWindow>>,
 }
 
 impl Relay {
@@ -92,7 +89,6 @@ impl Relay {
             isolated_at: Some(node.now()),
             has_had_link: false,
             origin_tracks: OriginTracks::default(),
-            route_windows: SlotTable::default(),
         };
         node.context.start_timer(Timer::Phase, START_TIMEOUT);
         relay.schedule_isolation(&mut node.context);
@@ -186,6 +182,29 @@ impl Relay {
         }
     }
 
+    /// See [`Role::get_heartbeat_need`].
+    #[inline]
+    pub fn compute_heartbeat_need(
+        &self,
+        node: &Node,
+        session: &Session,
+        responder: &Responder,
+    ) -> HeartbeatNeed {
+        let slot = Slot::from(session.id);
+        match session.get_peer().kind {
+            // A drain waits for each peer's `ACK`.
+            _ if matches!(self.phase, Phase::Draining(..)) => HeartbeatNeed::Failover,
+            PeerKind::Subscriber if responder.get_state().get_interest().is_empty() => HeartbeatNeed::Idle,
+            PeerKind::Subscriber if node.sessions.is_dense() => HeartbeatNeed::Cleanup,
+            PeerKind::Publisher
+                if self.forwarder.get_inbound_state().fan_in[slot].get_state().count_routes() == 0 =>
+            {
+                HeartbeatNeed::Idle
+            }
+            _ => HeartbeatNeed::Failover,
+        }
+    }
+
     /// Continues the work for a session that outlasts its input: expanding its changes, and its close.
     fn advance_session(&mut self, context: &mut Context, slot: Slot) {
         self.forwarder.expand_changes(context, &self.router, slot);
@@ -199,7 +218,6 @@ impl Role for Relay {
     fn handle_opened(&mut self, node: &mut Node, session: SessionId) {
         self.load_admission.open_session(node.now(), session);
         self.forwarder.open_session(session.into());
-        self.route_windows.insert(session.into(), None);
     }
 
     fn build_hello(&self, session: &Session) -> Hello {
@@ -246,7 +264,7 @@ impl Role for Relay {
                 )
             }
             PeerKind::Subscriber => {
-                self.route_windows[session.into()] = Some(RouteWindow::default());
+                self.forwarder.get_shard_mut(session.into()).enable_route_window(session.into());
                 self.load_admission.require_admission(session.into());
             }
         }
@@ -407,10 +425,7 @@ impl Role for Relay {
     }
 
     fn handle_ack(&mut self, context: &mut Context, slot: Slot, bytes_read: u64) {
-        if let Some(window) = &mut self.route_windows[slot] {
-            window.handle_ack(context.now, bytes_read);
-        }
-        self.wake_route_changes(context, slot);
+        self.forwarder.get_shard_mut(slot).handle_ack(context, slot, bytes_read);
         self.load_admission.handle_ack(context.now, slot, bytes_read);
     }
 
@@ -524,23 +539,7 @@ impl Role for Relay {
 
     #[inline]
     fn get_heartbeat_need(&self, node: &Node, session: &Session) -> HeartbeatNeed {
-        let slot = Slot::from(session.id);
-        match session.get_peer().kind {
-            // A drain waits for each peer's `ACK`.
-            _ if matches!(self.phase, Phase::Draining(..)) => HeartbeatNeed::Failover,
-            PeerKind::Subscriber
-                if self.forwarder.get_fan_out()[slot].get_state().get_interest().is_empty() =>
-            {
-                HeartbeatNeed::Idle
-            }
-            PeerKind::Subscriber if node.sessions.is_dense() => HeartbeatNeed::Cleanup,
-            PeerKind::Publisher
-                if self.forwarder.get_inbound_state().fan_in[slot].get_state().count_routes() == 0 =>
-            {
-                HeartbeatNeed::Idle
-            }
-            _ => HeartbeatNeed::Failover,
-        }
+        self.compute_heartbeat_need(node, session, &self.forwarder.get_fan_out()[session.id.into()])
     }
 
     /// An intermittent link keeps its session for longer: a new session and its repairs may need
@@ -569,7 +568,6 @@ impl Role for Relay {
                 self.forwarder.check_failover(context, scope);
                 self.report_blocked_request(context, scope);
             }
-            Timer::Pause(_, id) => self.forwarder.wake_readers(context, id),
             Timer::Refusal(slot) => self.forwarder.refuse_blocked_prefixes(context, slot),
             Timer::Stall(slot, source_id) => self.forwarder.check_source(context, slot, source_id),
             Timer::Hold(id) => self.origin_tracks.holds.handle_timeout(context, &mut self.forwarder, id),
@@ -610,8 +608,9 @@ impl Role for Relay {
                     node.sessions.release_slot(slot);
                 }
             }
-            Timer::CursorExpiry(slot) => self.forwarder.expire_cursors(context, slot),
-            Timer::RouteWindow(slot) => self.wake_route_changes(context, slot),
+            Timer::CursorExpiry(slot) | Timer::RouteWindow(slot) | Timer::Pause(slot, _) => {
+                self.forwarder.handle_responder_timer(context, slot, timer)
+            }
             Timer::Phase => self.advance_phase(node),
             Timer::Token(session) if self.admission.try_defer_expiry(context, session) => {}
             Timer::Token(session) => {
@@ -629,15 +628,23 @@ impl Role for Relay {
 
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
         // `GRANT` is the marker of a cut in each class.
-        if self.forwarder.get_fan_out()[session.into()].is_cutting()
-            && matches!(self.unsent_messages.get(&session), Some(SessionMessage::Grant(_)))
-        {
+        if self.forwarder.get_fan_out()[session.into()].is_cutting() && self.has_unsent_grant(session) {
             return !batch.has_capacity();
         }
         let has_requests = self.write_requests(node, session, batch);
         let has_denials = batch.has_capacity()
             && self.denials.reconcile_tracks(&mut node.context, &mut self.forwarder, session.into());
         self.write_tracks(node, session.into(), batch) || has_requests || has_denials
+    }
+
+    fn has_core_output(&self, session: &Session) -> bool {
+        self.unsent_messages.contains_key(&session.id) || self.denials.has_unreviewed_paths(session.id.into())
+    }
+
+    /// A subscriber gets no routing message, edit or fetch.
+    fn may_have_core_output(&self, session: &Session) -> bool {
+        session.peer.as_ref().is_none_or(|peer| peer.kind != PeerKind::Subscriber)
+            || session.handoff.blocks_route_changes
     }
 
     fn get_store(&self) -> &TrackStore {

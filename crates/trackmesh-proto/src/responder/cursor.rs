@@ -12,7 +12,7 @@ use crate::{Scope, Seq, Timestamp};
 /// an edit that crosses a withdrawal causes no duplicate. It is read-only outside its responder.
 #[derive(Debug, Default)]
 pub(crate) struct Cursor {
-    pub(super) track: TrackId,
+    pub track: TrackId,
     /// The `seq` of the next live record.
     pub next_seq: Seq,
     pub routes: Routes,

@@ -17,6 +17,7 @@ pub(crate) use self::link_share::LinkShares;
 use self::send_window::{Progress, SendWindow};
 pub(crate) use self::table::SessionTable;
 use crate::Timers;
+use crate::handoff::SessionHandoff;
 use crate::wire::{Chunk, Health, Hello};
 use crate::{CloseReason, PeerKind, SessionId, SessionOptions, Timestamp, TokenIdentity};
 use std::time::Duration;
@@ -66,6 +67,7 @@ pub(crate) struct Session {
     pub is_closed_by_peer: bool,
     /// Whether the driver has been told that there is output.
     pub is_writable: bool,
+    pub handoff: SessionHandoff,
 }
 
 impl Session {
@@ -98,6 +100,7 @@ impl Session {
             retry_after: None,
             is_closed_by_peer: false,
             is_writable: false,
+            handoff: SessionHandoff::default(),
         }
     }
 

@@ -5,12 +5,21 @@ use std::ops::{Index, IndexMut};
 use slab::Slab;
 
 use super::Session;
-use crate::slot::Slot;
+use crate::WorkerId;
+use crate::slot::{Slot, SlotMap};
 
+/// The sessions that one thread serves.
+pub(crate) type SessionShard = SlotMap<Session>;
+
+/// That of a worker has only `local` and `open_count`.
 #[derive(Debug, Default)]
 pub(crate) struct SessionTable {
-    /// `None` reserves the slot of a closed session, to which other tables still refer.
-    slots: Slab<Option<Session>>,
+    local: SessionShard,
+    /// By [`WorkerId`]. That of a detached worker is empty.
+    workers: Vec<SessionShard>,
+    /// The worker of each session. A closed session keeps its slot while other tables refer to it.
+    owners: Slab<Option<WorkerId>>,
+    /// It includes the sessions of all threads.
     open_count: usize,
 }
 
@@ -28,46 +37,89 @@ impl SessionTable {
         self.open_count
     }
 
+    /// Returns whether [`Self::iter`] yields nothing.
     pub fn is_empty(&self) -> bool {
-        self.open_count == 0
+        self.local.is_empty() && self.workers.iter().all(SlotMap::is_empty)
+    }
+
+    /// Returns the worker of an open session, if this is the core's table and another thread serves it.
+    #[inline]
+    pub fn find_worker(&self, slot: Slot) -> Option<WorkerId> {
+        if self.workers.is_empty() { None } else { *self.owners.get(slot.index())? }
     }
 
     #[inline]
     pub fn get(&self, slot: Slot) -> Option<&Session> {
-        self.slots.get(slot.index())?.as_ref()
+        self.find_worker(slot).map_or(&self.local, |worker| &self.workers[worker.index()]).get(slot)
     }
 
     #[inline]
     pub fn get_mut(&mut self, slot: Slot) -> Option<&mut Session> {
-        self.slots.get_mut(slot.index())?.as_mut()
+        self.get_shard_mut(slot).get_mut(slot)
+    }
+
+    #[inline]
+    fn get_shard_mut(&mut self, slot: Slot) -> &mut SessionShard {
+        self.find_worker(slot).map_or(&mut self.local, |worker| &mut self.workers[worker.index()])
+    }
+
+    /// Returns the session in `slot` if this table's thread serves it.
+    #[inline]
+    pub fn get_local_mut(&mut self, slot: Slot) -> Option<&mut Session> {
+        self.local.get_mut(slot)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Session> + Clone {
-        self.slots.iter().filter_map(|(_, session)| session.as_ref())
+        self.local.iter().chain(self.workers.iter().flat_map(SlotMap::iter))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Session> {
-        self.slots.iter_mut().filter_map(|(_, session)| session.as_mut())
+        self.local.iter_mut().chain(self.workers.iter_mut().flat_map(SlotMap::iter_mut))
+    }
+
+    pub fn iter_local_mut(&mut self) -> impl Iterator<Item = &mut Session> {
+        self.local.iter_mut()
     }
 
     /// Returns the slot that the next inserted session gets.
     pub fn get_vacant_slot(&self) -> Slot {
-        Slot(self.slots.vacant_key() as u32)
+        Slot(self.owners.vacant_key() as u32)
     }
 
     pub fn insert(&mut self, session: Session) {
-        self.slots.insert(Some(session));
+        self.local.insert(Slot(self.owners.insert(None) as u32), session.into());
         self.open_count += 1;
     }
 
     /// Removes an open session. Its slot stays reserved until [`Self::release_slot`].
     pub fn remove(&mut self, slot: Slot) -> Session {
         self.open_count -= 1;
-        self.slots[slot.index()].take().expect("the session is open")
+        let session = self.get_shard_mut(slot).remove(slot).expect("the session is open");
+        self.owners[slot.index()] = None;
+        *session
     }
 
     pub fn release_slot(&mut self, slot: Slot) {
-        assert!(self.slots.remove(slot.index()).is_none(), "the session in {slot:?} is open");
+        assert!(self.get(slot).is_none(), "the session in {slot:?} is open");
+        self.owners.remove(slot.index());
+    }
+
+    pub fn add_worker(&mut self) -> WorkerId {
+        self.workers.push(SessionShard::default());
+        WorkerId(u8::try_from(self.workers.len() - 1).expect("a relay has at most 256 workers"))
+    }
+
+    /// Attaches or detaches the sessions of `worker`, whose own table is `worker_table`.
+    pub fn swap_worker_sessions(&mut self, worker: WorkerId, worker_table: &mut Self) {
+        std::mem::swap(&mut self.workers[worker.index()], &mut worker_table.local);
+        worker_table.open_count = self.open_count;
+    }
+
+    /// Moves an open session to `worker`, or to the core.
+    pub fn move_session(&mut self, slot: Slot, worker: Option<WorkerId>) {
+        let session = self.get_shard_mut(slot).remove(slot).expect("the session is open");
+        self.owners[slot.index()] = worker;
+        self.get_shard_mut(slot).insert(slot, session);
     }
 }
 

@@ -77,6 +77,9 @@ pub struct Scenario {
     pub actions: Vec<Action>,
     /// Edits made after the mesh has recovered.
     pub final_edits: Vec<Action>,
+    /// That of each relay. It changes the schedule, but no action.
+    #[serde(default)]
+    pub worker_count: usize,
 }
 
 impl Scenario {
@@ -124,7 +127,15 @@ impl Scenario {
         actions.extend(workload::generate_edits(rng, &topology, duration, &actions));
         actions.sort_by_key(|action| action.start);
         let final_edits = workload::generate_edits(rng, &topology, millis(300), &[]);
-        Self { seed, profile, topology, is_cold_start: rng.u8(..4) == 0, actions, final_edits }
+        Self {
+            seed,
+            profile,
+            topology,
+            is_cold_start: rng.u8(..4) == 0,
+            actions,
+            final_edits,
+            worker_count: 0,
+        }
     }
 
     /// Returns a measure by which the failure that is easiest to read sorts first.

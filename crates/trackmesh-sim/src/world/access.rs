@@ -33,11 +33,33 @@ macro_rules! define_accessors {
 
 impl World {
     define_accessors! {
-        Relay(RelayCore): get_relay, update_relay;
         Publisher(PublisherCore): get_publisher, update_publisher;
         Subscriber(SubscriberCore): get_subscriber, update_subscriber;
         Watcher(WatcherCore): get_watcher, update_watcher;
         Raw(RawPeer): get_raw_peer, update_raw_peer;
+    }
+
+    /// Returns the state machine of `node`, which must run a relay.
+    pub fn get_relay(&self, node: NodeId) -> &RelayCore {
+        match self.get_process(node) {
+            Some(Process { core: Core::Relay(relay), .. }) => &relay.core,
+            _ => panic!("node {} runs no `RelayCore`", self.get_name(node)),
+        }
+    }
+
+    /// Calls `update` with the state machine of `node` and its clock, and wakes its driver.
+    pub fn update_relay<R>(
+        &mut self,
+        node: NodeId,
+        update: impl FnOnce(&mut RelayCore, Timestamp) -> R,
+    ) -> R {
+        self.start_added_nodes();
+        self.wake_node(node);
+        let clock = self.read_clock(node);
+        match &mut self.get_process_mut(node).core {
+            Core::Relay(relay) => relay.update_core(clock, |core| update(core, clock)),
+            _ => panic!("node {} runs no `RelayCore`", self.get_name(node)),
+        }
     }
 
     /// Returns the world's time, which starts at zero. Each process has a different clock.

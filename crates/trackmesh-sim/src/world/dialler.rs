@@ -177,7 +177,7 @@ impl World {
         let dialler = &mut process.driver.diallers[id.index as usize];
         let Some(precondition) = dialler.precondition else { return };
         let is_blocked = match (precondition, &process.core) {
-            (Precondition::PeerUnlinked, Core::Relay(relay)) => relay.has_neighbour(&dialler.last_peer),
+            (Precondition::PeerUnlinked, Core::Relay(relay)) => relay.core.has_neighbour(&dialler.last_peer),
             (Precondition::InputResumed, Core::Subscriber(_) | Core::Watcher(_)) => {
                 process.driver.read_rate == Some(0)
             }

@@ -228,7 +228,7 @@ impl World {
         let (now, process) = (self.now, self.get_process_mut(node));
         process.driver.drain_deadline.is_some_and(|deadline| match &process.core {
             _ if deadline <= now => true,
-            Core::Relay(core) => core.is_drained(),
+            Core::Relay(relay) => relay.core.is_drained(),
             Core::Publisher(core) => core.is_flushed(),
             _ => false,
         })

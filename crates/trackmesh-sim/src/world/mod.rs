@@ -16,6 +16,7 @@ mod later_version;
 mod node;
 mod pipe;
 mod raw_peer;
+mod relay_threads;
 mod socket;
 mod tap;
 
@@ -37,6 +38,7 @@ use node::{Core, DriverState, Node, Process};
 pub use node::{NodeConfig, NodeId, Observation};
 pub use pipe::LinkConfig;
 pub use raw_peer::RawPeer;
+pub use relay_threads::WorkerConfig;
 use socket::{Connection, Link, SocketId};
 use tap::DuplicateDetector;
 pub use tap::take_message;
@@ -75,6 +77,7 @@ pub struct World {
     call_meter: CallMeter,
     duplicate_detector: Option<DuplicateDetector>,
     later_version_nodes: BTreeSet<NodeId>,
+    worker_config: WorkerConfig,
 }
 
 impl World {
@@ -102,12 +105,18 @@ impl World {
             },
             duplicate_detector: None,
             later_version_nodes: BTreeSet::new(),
+            worker_config: WorkerConfig::from_environment(),
         }
     }
 
     /// Sets whether faults, observations and decoded messages are printed to stdout.
     pub fn set_verbose(&mut self, is_verbose: bool) {
         self.is_verbose = is_verbose;
+    }
+
+    /// Applies to the relay processes that start later.
+    pub fn set_worker_config(&mut self, config: WorkerConfig) {
+        self.worker_config = config;
     }
 
     /// Starts to measure the wall-clock time of each node's driver, for [`Self::get_run_time`].
@@ -281,7 +290,7 @@ impl World {
                 Duration::from_micros((1 << 40) - initial_clock.as_micros() + self.now.as_micros());
         }
         node.process = Some(Process {
-            core: Core::new(initial_clock, config, self.rng.u64(..)),
+            core: Core::new(initial_clock, config, self.worker_config, self.rng.u64(..)),
             driver: DriverState { started_at: self.now, initial_clock, ..DriverState::default() },
         });
         node.thread.iter_mut().for_each(host::Thread::reset_monitor);

@@ -12,6 +12,7 @@ use trackmesh_proto::{
 
 use super::dialler::{Dialler, DiallerId};
 use super::host::Thread;
+use super::relay_threads::{RelayThreads, WorkerConfig};
 use super::{RawPeer, SocketId};
 
 /// A relay, client or raw peer. It stays valid when the node's process restarts.
@@ -60,7 +61,7 @@ pub enum Observation {
 }
 
 pub(super) enum Core {
-    Relay(Box<RelayCore>),
+    Relay(Box<RelayThreads>),
     Publisher(Box<PublisherCore>),
     Subscriber(Box<SubscriberCore>),
     Watcher(Box<WatcherCore>),
@@ -68,9 +69,11 @@ pub(super) enum Core {
 }
 
 impl Core {
-    pub fn new(now: Timestamp, config: NodeConfig, seed: u64) -> Self {
+    pub fn new(now: Timestamp, config: NodeConfig, workers: WorkerConfig, seed: u64) -> Self {
         match config {
-            NodeConfig::Relay(config) => Self::Relay(RelayCore::new(now, config, seed).into()),
+            NodeConfig::Relay(config) => {
+                Self::Relay(RelayThreads::new(now, RelayCore::new(now, config, seed), workers, seed).into())
+            }
             NodeConfig::Publisher(config) => Self::Publisher(PublisherCore::new(now, config, seed).into()),
             NodeConfig::Subscriber(config) => Self::Subscriber(SubscriberCore::new(now, config).into()),
             NodeConfig::Watcher(config) => Self::Watcher(WatcherCore::new(now, config).into()),
@@ -80,7 +83,7 @@ impl Core {
 
     pub fn as_endpoint(&mut self) -> &mut dyn Endpoint {
         match self {
-            Self::Relay(core) => &mut **core,
+            Self::Relay(relay) => relay.as_endpoint(),
             Self::Publisher(core) => &mut **core,
             Self::Subscriber(core) => &mut **core,
             Self::Watcher(core) => &mut **core,
@@ -98,7 +101,7 @@ impl Core {
 
     pub fn get_metrics(&self) -> Metrics {
         match self {
-            Self::Relay(core) => core.get_metrics(),
+            Self::Relay(relay) => relay.core.get_metrics(),
             Self::Publisher(core) => core.get_metrics(),
             Self::Subscriber(core) => core.get_metrics(),
             Self::Watcher(_) | Self::Raw(_) => Metrics::default(),
@@ -107,7 +110,7 @@ impl Core {
 
     pub fn list_sessions(&self, now: Timestamp) -> Vec<SessionStatus> {
         match self {
-            Self::Relay(core) => core.list_sessions(now),
+            Self::Relay(relay) => relay.core.list_sessions(now),
             Self::Publisher(core) => Vec::from_iter(core.get_session_status(now)),
             Self::Subscriber(core) => Vec::from_iter(core.get_session_status(now)),
             Self::Watcher(_) | Self::Raw(_) => Vec::new(),

@@ -18,7 +18,8 @@ use crate::timer::Timer;
 impl Forwarder {
     /// The session must no longer be any origin's upstream. `neighbour` is its peer, if that is a relay.
     pub fn start_close(&mut self, context: &mut Context, slot: Slot, neighbour: Option<OriginId>) {
-        self.closed_responders.insert(slot, self.fan_out.close_session(slot));
+        self.handle_core_requests(context, slot);
+        self.closed_responders.insert(slot, self.fan_out.get_shard_mut(slot).close_session(slot));
         self.inbound_state.upstreams.close_session(context, &self.inbound_state.demand, slot);
         self.handle_upstream_events(context);
         self.refresh_session_routes(context, slot);
@@ -42,7 +43,7 @@ impl Forwarder {
                 context.budget.spend(Work::Visit, 1);
                 self.remove_interest(context, ListingKey { prefix, slot, scope });
             } else if let Some((id, entry)) = responder.pop_cursor() {
-                self.fan_out.unindex_cursor(id, (slot, entry));
+                self.fan_out.get_shard_mut(slot).unindex_cursor(id, (slot, entry));
             } else {
                 self.expand_changes(context, router, slot);
                 if !self.client_demands.values().any(|demand| demand.has_changes(slot)) {

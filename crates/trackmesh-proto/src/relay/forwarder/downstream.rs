@@ -3,11 +3,13 @@
 use super::{Forwarder, ForwarderEvent};
 use crate::batch::Batch;
 use crate::context::Context;
-use crate::relay::core_requests::CoreRequest;
 use crate::relay::demand::Change;
+use crate::relay::fan_out::CoreRequest;
 use crate::relay::listing_waits::ListingKey;
 use crate::responder::RouteChanges;
+use crate::session::Session;
 use crate::slot::Slot;
+use crate::timer::Timer;
 use crate::wire::TrackMessage;
 use crate::{CloseReason, PrefixSet};
 
@@ -18,8 +20,9 @@ impl Forwarder {
         slot: Slot,
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
-        let result = self.fan_out.handle_message(context, &self.inbound_state, slot, message);
-        self.handle_core_requests(context);
+        let result =
+            self.fan_out.get_shard_mut(slot).handle_message(context, &self.inbound_state, slot, message);
+        self.handle_core_requests(context, slot);
         result
     }
 
@@ -39,39 +42,44 @@ impl Forwarder {
         context: &mut Context,
         slot: Slot,
     ) -> Result<(), CloseReason> {
-        self.fan_out.resume_input(context, &self.inbound_state, slot)?;
-        self.handle_core_requests(context);
+        self.fan_out.get_shard_mut(slot).resume_input(context, &self.inbound_state, slot)?;
+        self.handle_core_requests(context, slot);
         Ok(())
     }
 
-    /// See [`crate::responder::Responder::poll_transmit`].
+    /// See [`crate::relay::fan_out::FanOutShard::write_tracks`].
     #[inline]
-    pub fn poll_transmit(
+    pub fn write_tracks(
         &mut self,
         context: &mut Context,
-        slot: Slot,
+        session: &Session,
         batch: &mut Batch<'_>,
         route_changes: RouteChanges,
     ) -> bool {
-        let has_more = self.fan_out.poll_transmit(context, &self.inbound_state, slot, batch, route_changes);
-        self.handle_core_requests(context);
+        let slot = Slot::from(session.id);
+        self.fan_out.read_feed(context, &self.inbound_state.feed, slot);
+        let shard = self.fan_out.get_shard_mut(slot);
+        let has_more = shard.write_tracks(context, &self.inbound_state, session, batch, route_changes);
+        self.handle_core_requests(context, slot);
         has_more
     }
 
-    /// Handles [`crate::timer::Timer::CursorExpiry`].
-    pub fn expire_cursors(&mut self, context: &mut Context, slot: Slot) {
-        self.fan_out.expire_cursors(context, &self.inbound_state, slot);
+    /// Handles a `timer` of the responder in `slot`.
+    pub fn handle_responder_timer(&mut self, context: &mut Context, slot: Slot, timer: Timer) {
+        self.fan_out.get_shard_mut(slot).handle_timer(context, &self.inbound_state, timer);
     }
 
     /// Removes a prefix of a closed session.
     pub(super) fn remove_interest(&mut self, context: &mut Context, key: ListingKey) {
-        self.fan_out.remove_interest(key);
-        self.handle_core_requests(context);
+        let slot = key.slot;
+        self.fan_out.get_shard_mut(slot).remove_interest(key);
+        self.handle_core_requests(context, slot);
     }
 
+    /// Handles the requests of the shard that has the session in `slot`.
     #[inline]
-    fn handle_core_requests(&mut self, context: &mut Context) {
-        while let Some(request) = self.fan_out.requests.pop_front() {
+    pub(super) fn handle_core_requests(&mut self, context: &mut Context, slot: Slot) {
+        while let Some(request) = self.fan_out.get_shard_mut(slot).pop_request() {
             self.handle_core_request(context, request);
         }
     }

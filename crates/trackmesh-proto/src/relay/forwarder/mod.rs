@@ -16,6 +16,7 @@ mod refusals;
 mod shares;
 mod timeouts;
 mod upstream;
+mod workers;
 
 use crate::InterestClass;
 use crate::Path;
@@ -29,7 +30,7 @@ use std::time::Duration;
 
 pub(super) use self::refusals::send_refusal;
 use super::client_demand::ClientDemand;
-use super::fan_out::FanOut;
+use super::fan_out::{FanOut, FanOutShard};
 use super::inbound_state::InboundState;
 use super::listing_waits::ListingWaits;
 use super::local_tracks::LocalState;
@@ -200,6 +201,14 @@ impl Forwarder {
 
     pub fn get_fan_out(&self) -> &FanOut {
         &self.fan_out
+    }
+
+    pub fn get_fan_out_mut(&mut self) -> &mut FanOut {
+        &mut self.fan_out
+    }
+
+    pub fn get_shard_mut(&mut self, slot: Slot) -> &mut FanOutShard {
+        self.fan_out.get_shard_mut(slot)
     }
 
     pub fn get_requester_mut(&mut self, slot: Slot) -> &mut Requester {

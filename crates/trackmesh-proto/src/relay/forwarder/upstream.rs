@@ -78,7 +78,7 @@ impl Forwarder {
         encoded_records: Option<&[u8]>,
     ) {
         let InboundState { store, feed, .. } = &mut self.inbound_state;
-        if feed.is_enabled || self.fan_out.has_readers(id) {
+        if feed.is_enabled || self.fan_out.has_local_readers(id) {
             let (track, recent_chunks) = store.get_track_and_recent_chunks(id);
             records.finish(context.now, track, recent_chunks, encoded_records);
             self.fan_out.handle_records(context, id, &records);
@@ -207,13 +207,6 @@ impl Forwarder {
         self.inbound_state.fan_in[slot].handle_paused(&mut self.inbound_state.store, alias, next_seq)?;
         self.handle_requester_events(context, slot);
         Ok(())
-    }
-
-    /// Handles [`crate::timer::Timer::Pause`], which may outlive track `id`.
-    pub fn wake_readers(&mut self, context: &mut Context, id: TrackId) {
-        if let Some(track) = self.inbound_state.store.get(id) {
-            self.fan_out.wake_cursors(context, id, track);
-        }
     }
 
     pub fn handle_rate(&mut self, slot: Slot, alias: Alias, rate: Rate) -> Result<(), CloseReason> {

@@ -1,22 +1,26 @@
 //! The boundary between the responders and the rest of a relay (`journal/worker-responders.md`).
 //!
-//! A session's input, output and timers change only its [`FanOut`], and read [`InboundState`]. Each of their effects on
+//! A session's input, output and timers change only its [`FanOutShard`], and read [`InboundState`]. Each of their effects on
 //! relay-wide state is a [`CoreRequest`].
 
-use super::fan_out::FanOut;
-use super::inbound_state::InboundState;
-use super::listing_waits::ListingKey;
+use super::shard::{FanOutShard, OutboundSession};
 use crate::CloseReason;
 use crate::batch::Batch;
+use crate::budget::WorkBudget;
 use crate::context::Context;
+use crate::relay::inbound_state::InboundState;
+use crate::relay::listing_waits::ListingKey;
+use crate::relay::route_window::RouteWindow;
 use crate::responder::{MissingRecords, ResponderEvent, RouteChanges};
+use crate::session::Session;
 use crate::slot::Slot;
 use crate::store::TrackId;
-use crate::wire::{Parameters, Resume, TrackMessage};
+use crate::timer::Timer;
+use crate::wire::{Parameters, Resume, SessionMessage, TrackMessage};
 
 /// The requests of one session must be handled in order.
 #[derive(Debug)]
-pub(super) enum CoreRequest {
+pub(in crate::relay) enum CoreRequest {
     /// `parameters` are the unknown ones of the edit, and `resume_cursors` have preceded it.
     AddInterest {
         key: ListingKey,
@@ -41,7 +45,7 @@ pub(super) enum CoreRequest {
     },
 }
 
-impl FanOut {
+impl FanOutShard {
     /// Handles a message of the peer's requester. An error closes the session.
     pub fn handle_message(
         &mut self,
@@ -51,7 +55,7 @@ impl FanOut {
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
         match message {
-            TrackMessage::Fetch(_) => self.requests.push_back(CoreRequest::KeepLocalTracks),
+            TrackMessage::Fetch(_) => self.push_request(slot, CoreRequest::KeepLocalTracks),
             TrackMessage::Edit { is_last: true, .. } if inbound_state.fan_in[slot].has_edits_in_flight() => {
                 self[slot].count_crossing_edit()
             }
@@ -74,25 +78,91 @@ impl FanOut {
         Ok(())
     }
 
-    /// See [`crate::responder::Responder::poll_transmit`].
+    /// Writes the route changes and records of `session`. Returns whether more is due.
     #[inline]
-    pub fn poll_transmit(
+    pub fn write_tracks(
         &mut self,
         context: &mut Context,
         inbound_state: &InboundState,
-        slot: Slot,
+        session: &Session,
         batch: &mut Batch<'_>,
         route_changes: RouteChanges,
     ) -> bool {
-        let has_more = self[slot].poll_transmit(context, inbound_state, batch, route_changes);
+        let slot = Slot::from(session.id);
+        let OutboundSession { responder, route_window } = &mut self.sessions[slot];
+        // Edits must not starve joins.
+        context.budget = WorkBudget::default();
+        let window_deadline =
+            route_window.as_ref().and_then(|window| window.get_blocking_deadline(context.now));
+        let route_changes = if window_deadline.is_none() { route_changes } else { RouteChanges::Blocked };
+        let has_more =
+            responder.poll_transmit(context, inbound_state, batch, route_changes) || !batch.has_capacity();
+        let stream_bytes = session.detector.count_sent_bytes() + batch.len() as u64;
+        if let Some(window) = route_window
+            && window.try_probe(context.now, stream_bytes, responder.get_state().count_route_changes())
+        {
+            batch.write_session_message(SessionMessage::Ping);
+        }
+        if !has_more
+            && responder.has_route_changes()
+            && let Some(deadline) = window_deadline
+        {
+            context.timer_table.set(Timer::RouteWindow(slot), deadline);
+        }
         self.handle_events(context, slot);
         has_more
     }
 
-    /// Handles [`crate::timer::Timer::CursorExpiry`], which may outlive the session in `slot`.
-    pub fn expire_cursors(&mut self, context: &mut Context, inbound_state: &InboundState, slot: Slot) {
-        self[slot].expire_cursors(context, &inbound_state.store);
-        self.handle_events(context, slot);
+    /// Follows the establishment of a subscriber's session (E9).
+    pub fn enable_route_window(&mut self, slot: Slot) {
+        self.sessions[slot].route_window = Some(RouteWindow::default());
+    }
+
+    pub fn handle_ack(&mut self, context: &mut Context, slot: Slot, bytes_read: u64) {
+        if let Some(window) = &mut self.sessions[slot].route_window {
+            window.handle_ack(context.now, bytes_read);
+        }
+        self.wake_route_changes(context, slot);
+    }
+
+    /// Wakes a session whose route window may have opened (E9).
+    fn wake_route_changes(&self, context: &mut Context, slot: Slot) {
+        if self[slot].has_route_changes() {
+            context.urgent.push(slot);
+        }
+    }
+
+    /// Handles a `timer` that has a [`Timer::get_responder_slot`]. It may outlive that session, and its track.
+    pub fn handle_timer(&mut self, context: &mut Context, inbound_state: &InboundState, timer: Timer) {
+        match timer {
+            Timer::CursorExpiry(slot) => {
+                self[slot].expire_cursors(context, &inbound_state.store);
+                self.handle_events(context, slot);
+            }
+            Timer::RouteWindow(slot) => self.wake_route_changes(context, slot),
+            Timer::Pause(_, id) => {
+                _ = inbound_state.store.get(id).inspect(|track| self.wake_cursors(context, id, track))
+            }
+            _ => unreachable!("{timer:?} is not a responder's timer"),
+        }
+    }
+
+    #[inline]
+    pub fn count_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    fn push_request(&mut self, slot: Slot, request: CoreRequest) {
+        self.requests.push_back((slot, request));
+    }
+
+    #[inline]
+    pub fn pop_request(&mut self) -> Option<CoreRequest> {
+        self.requests.pop_front().map(|(_, request)| request)
+    }
+
+    pub(super) fn iter_requesting_slots(&self) -> impl Iterator<Item = Slot> {
+        self.requests.iter().map(|(slot, _)| *slot)
     }
 
     /// Retries the announcements that have waited for an earlier epoch (S3).
@@ -107,7 +177,7 @@ impl FanOut {
         // A session that closes during an edit also names prefixes that it has not reported as added.
         if self.unindex_prefix(key.slot, key.scope, &key.prefix) {
             let has_listing = self[key.slot].has_listing(key.scope, &key.prefix);
-            self.requests.push_back(CoreRequest::RemoveInterest { key, has_listing });
+            self.push_request(key.slot, CoreRequest::RemoveInterest { key, has_listing });
         }
     }
 
@@ -121,7 +191,7 @@ impl FanOut {
                     let parameters = self[slot].get_edit_parameters().clone();
                     let (key, resume_cursors) =
                         (ListingKey { prefix, slot, scope }, self[slot].take_new_resume_cursors());
-                    self.requests.push_back(CoreRequest::AddInterest { key, parameters, resume_cursors });
+                    self.push_request(slot, CoreRequest::AddInterest { key, parameters, resume_cursors });
                 }
                 ResponderEvent::PrefixRemoved { scope, prefix } => {
                     self.remove_interest(ListingKey { prefix, slot, scope })
@@ -132,17 +202,17 @@ impl FanOut {
                 ResponderEvent::CursorRemoved { track, entry } => self.unindex_cursor(track, (slot, entry)),
                 ResponderEvent::AnnouncementDeferred => _ = self.deferring_slots.insert(slot),
                 ResponderEvent::RecordsMissing(missing) => {
-                    self.requests.push_back(CoreRequest::FetchRecords(missing))
+                    self.push_request(slot, CoreRequest::FetchRecords(missing))
                 }
                 ResponderEvent::RouteRefused { scope, path } => {
-                    super::forwarder::send_refusal(context, slot, scope, path)
+                    crate::relay::forwarder::send_refusal(context, slot, scope, path)
                 }
                 ResponderEvent::RecordsSkipped(_) => {}
                 ResponderEvent::RecordsLost { track, is_fetch } => {
-                    self.requests.push_back(CoreRequest::ReportGap { slot, track, is_fetch })
+                    self.push_request(slot, CoreRequest::ReportGap { slot, track, is_fetch })
                 }
                 ResponderEvent::ListingUnsynced { scope, prefix } => {
-                    self.requests.push_back(CoreRequest::ExamineListing(ListingKey { prefix, slot, scope }))
+                    self.push_request(slot, CoreRequest::ExamineListing(ListingKey { prefix, slot, scope }))
                 }
             }
         }

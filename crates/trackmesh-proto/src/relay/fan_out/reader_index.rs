@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use crate::cache::{prefetch, prefetch_slice};
 use crate::collections::{compute_growth, reserve_tightly};
 use crate::requester::PrefetchStage;
-use crate::slot::{Slot, SlotTable};
+use crate::slot::Slot;
 use crate::store::{EntryId, TrackColumn, TrackId};
 
 /// The position of a cursor that is not indexed.
@@ -14,13 +14,13 @@ const NO_POSITION: u32 = u32::MAX;
 const PREFETCHED_READER_COUNT: usize = 24;
 
 /// One session's cursor.
-pub(super) type Reader = (Slot, EntryId);
+pub(in crate::relay) type Reader = (Slot, EntryId);
 
 #[derive(Debug, Default)]
 pub(super) struct ReaderIndex {
     by_track: TrackColumn<ReaderList>,
     /// For each session and [`EntryId`]: the cursor's index in its track's list.
-    positions: SlotTable<Vec<u32>>,
+    positions: Vec<Vec<u32>>,
 }
 
 #[derive(Debug, Default)]
@@ -33,7 +33,22 @@ struct ReaderList {
 impl ReaderIndex {
     /// Frees the positions of `slot`, which has no cursor.
     pub fn reset_session(&mut self, slot: Slot) {
-        self.positions.insert(slot, Vec::new());
+        self.positions.resize(self.positions.len().max(slot.index() + 1), Vec::new());
+        self.positions[slot.index()] = Vec::new();
+    }
+
+    /// Lists the indexed cursors of the session in `slot`.
+    pub fn list_entries(&self, slot: Slot) -> Vec<EntryId> {
+        let positions = self.positions[slot.index()].iter().enumerate();
+        positions
+            .filter(|(_, position)| **position != NO_POSITION)
+            .map(|(index, _)| EntryId::from_index(index))
+            .collect()
+    }
+
+    /// Returns whether the indexed `reader` of track `id` is active.
+    pub fn is_active(&self, id: TrackId, (slot, entry): Reader) -> bool {
+        self.positions[slot.index()][entry.index()] < self.by_track[id].active_count
     }
 
     #[inline]
@@ -63,7 +78,7 @@ impl ReaderIndex {
     #[inline]
     pub fn prefetch_reader(&self, id: TrackId, (slot, entry): Reader) {
         let ReaderList { readers, active_count } = &self.by_track[id];
-        let position = self.positions[slot].get(entry.index()).copied().unwrap_or(NO_POSITION);
+        let position = self.positions[slot.index()].get(entry.index()).copied().unwrap_or(NO_POSITION);
         for position in [position, *active_count, (readers.len() as u32).wrapping_sub(1)] {
             readers.get(position as usize).inspect(|reader| prefetch(*reader));
         }
@@ -71,7 +86,7 @@ impl ReaderIndex {
 
     /// Inserts `reader` if it is new, and moves it to the active or the inactive readers of track `id`.
     pub fn set_active(&mut self, id: TrackId, reader @ (slot, entry): Reader, is_active: bool) {
-        let (list, positions) = (&mut self.by_track[id], &mut self.positions[slot]);
+        let (list, positions) = (&mut self.by_track[id], &mut self.positions[slot.index()]);
         if entry.index() >= positions.len() {
             reserve_tightly(positions, entry.index() + 1);
             positions.resize(entry.index() + 1, NO_POSITION);
@@ -94,8 +109,8 @@ impl ReaderIndex {
 
     pub fn remove(&mut self, id: TrackId, reader @ (slot, entry): Reader) {
         self.set_active(id, reader, false);
-        self.swap_readers(id, self.positions[slot][entry.index()], self.get_all(id).len() as u32 - 1);
-        self.positions[slot][entry.index()] = NO_POSITION;
+        self.swap_readers(id, self.positions[slot.index()][entry.index()], self.get_all(id).len() as u32 - 1);
+        self.positions[slot.index()][entry.index()] = NO_POSITION;
         let readers = &mut self.by_track[id].readers;
         readers.pop();
         if readers.capacity() > 4 * readers.len() {
@@ -108,7 +123,7 @@ impl ReaderIndex {
         readers.swap(left as usize, right as usize);
         for position in [left, right] {
             let (slot, entry) = readers[position as usize];
-            self.positions[slot][entry.index()] = position;
+            self.positions[slot.index()][entry.index()] = position;
         }
     }
 }

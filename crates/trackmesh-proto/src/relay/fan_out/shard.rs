@@ -1,4 +1,4 @@
-//! The responders of a relay, indexed by prefix and by track.
+//! The responders that one thread of a relay serves, indexed by prefix and by track.
 //!
 //! A closed session leaves the indexes in slices. Every iterator here skips it from the moment of its close.
 
@@ -13,42 +13,113 @@ use crate::collections::{HashMap, ShardedMap};
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::record_feed::{FeedPosition, RecordFeed};
+use crate::relay::route_window::RouteWindow;
 use crate::requester::PrefetchStage;
 use crate::responder::{Cursor, NewRecords, Responder, ResponderEvent};
-use crate::slot::{Slot, SlotTable};
-use crate::store::{PREFETCH_LENGTH, Readers, Track, TrackId};
+use crate::slot::{Slot, SlotMap};
+use crate::store::{EntryId, PREFETCH_LENGTH, Readers, Track, TrackId};
 use crate::{Path, Prefix, Scope, Seq};
 
 #[derive(Debug, Default)]
-pub(super) struct FanOut {
-    /// A slot without an open session has an empty one.
-    responders: SlotTable<Responder>,
-    is_open: SlotTable<bool>,
+pub(in crate::relay) struct FanOutShard {
+    /// A closed session has an empty responder, until its slot is reused.
+    pub(super) sessions: SlotMap<OutboundSession>,
+    is_open: Vec<bool>,
+    open_count: usize,
     /// The sorted sessions that have each prefix in their interest set.
     interest: HashMap<Scope, ShardedMap<Prefix, SmallVec<[Slot; 4]>>>,
     readers: ReaderIndex,
-    /// A worker starts at the end of the feed.
-    pub(super) feed_position: FeedPosition,
+    /// The core's shard does not use it.
+    feed_position: FeedPosition,
     /// The sessions that may have deferred announcements.
     pub(super) deferring_slots: BTreeSet<Slot>,
-    pub(super) requests: VecDeque<CoreRequest>,
+    pub(super) requests: VecDeque<(Slot, CoreRequest)>,
 }
 
-impl FanOut {
-    pub fn open_session(&mut self, slot: Slot) {
-        self.responders.insert(slot, Responder::new(slot));
-        self.is_open.insert(slot, true);
-        self.readers.reset_session(slot);
+#[derive(Debug)]
+pub(super) struct OutboundSession {
+    pub responder: Responder,
+    /// Only a subscriber's session has one.
+    pub route_window: Option<RouteWindow>,
+}
+
+/// A session between two shards, with its entries of the indexes.
+pub(super) struct MovingSession {
+    session: Box<OutboundSession>,
+    prefixes: Vec<(Scope, Prefix)>,
+    /// With whether each is active.
+    cursors: Vec<(TrackId, EntryId, bool)>,
+    is_deferring: bool,
+}
+
+impl FanOutShard {
+    /// Returns the shard of a worker, which starts at the end of `feed`.
+    pub fn new(feed: &RecordFeed) -> Self {
+        Self { feed_position: feed.get_end(), ..Self::default() }
+    }
+
+    /// Returns whether it has no open session.
+    pub fn is_empty(&self) -> bool {
+        self.open_count == 0
+    }
+
+    pub fn is_open(&self, slot: Slot) -> bool {
+        self.is_open[slot.index()]
+    }
+
+    fn set_open(&mut self, slot: Slot, is_open: bool) {
+        self.is_open.resize(self.is_open.len().max(slot.index() + 1), false);
+        self.is_open[slot.index()] = is_open;
+        self.open_count = if is_open { self.open_count + 1 } else { self.open_count - 1 };
+    }
+
+    pub(super) fn open_session(&mut self, slot: Slot) {
+        self.sessions
+            .insert(slot, OutboundSession { responder: Responder::new(slot), route_window: None }.into());
+        self.set_open(slot, true);
     }
 
     /// Returns the session's responder, whose prefixes and cursors the caller must unindex before the slot is reused.
     pub fn close_session(&mut self, slot: Slot) -> Responder {
-        self.is_open[slot] = false;
-        std::mem::replace(&mut self.responders[slot], Responder::new(slot))
+        self.set_open(slot, false);
+        std::mem::replace(&mut self[slot], Responder::new(slot))
     }
 
-    pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
-        self.responders.iter_slots().filter(|slot| self.is_open[*slot])
+    /// Frees what is left of the session in `slot`, which has no prefix or cursor in the indexes.
+    pub(super) fn release_slot(&mut self, slot: Slot) {
+        self.sessions.remove(slot);
+        self.readers.reset_session(slot);
+        self.deferring_slots.remove(&slot);
+    }
+
+    pub(super) fn remove_session(&mut self, slot: Slot) -> MovingSession {
+        let session = self.sessions.remove(slot).expect("the shard has the session");
+        let mut prefixes =
+            Vec::from_iter(session.responder.iter_prefixes().map(|(scope, prefix)| (scope, prefix.clone())));
+        prefixes.retain(|(scope, prefix)| self.unindex_prefix(slot, *scope, prefix));
+        let mut cursors = Vec::new();
+        for entry in self.readers.list_entries(slot) {
+            let id = session.responder[entry].track;
+            cursors.push((id, entry, self.readers.is_active(id, (slot, entry))));
+            self.readers.remove(id, (slot, entry));
+        }
+        let is_deferring = self.deferring_slots.contains(&slot);
+        self.set_open(slot, false);
+        self.release_slot(slot);
+        MovingSession { session, prefixes, cursors, is_deferring }
+    }
+
+    pub(super) fn insert_session(&mut self, slot: Slot, moving: MovingSession) {
+        self.readers.reset_session(slot);
+        self.sessions.insert(slot, moving.session);
+        self.set_open(slot, true);
+        for (scope, prefix) in moving.prefixes {
+            self.index_prefix(slot, scope, prefix);
+        }
+        for (id, entry, is_active) in moving.cursors {
+            self.index_cursor(id, (slot, entry), is_active);
+        }
+        self.deferring_slots.extend(moving.is_deferring.then_some(slot));
     }
 
     /// Removes a cursor that has expired, or whose session has closed.
@@ -84,7 +155,7 @@ impl FanOut {
     /// Prefetches the parts of the index that the unread events of a responder will change.
     #[inline]
     pub fn prefetch_changed_cursors(&self, slot: Slot) {
-        for event in self.responders[slot].iter_events() {
+        for event in self.sessions[slot].responder.iter_events() {
             if let ResponderEvent::CursorChanged { track, entry, .. }
             | ResponderEvent::CursorRemoved { track, entry } = *event
             {
@@ -108,7 +179,7 @@ impl FanOut {
             .get(&scope)
             .into_iter()
             .flat_map(|by_prefix| path.ancestor_keys().filter_map(|key| by_prefix.get_entry(key)));
-        entries.flat_map(|(_, slots)| slots.iter().copied()).filter(|slot| self.is_open[*slot])
+        entries.flat_map(|(_, slots)| slots.iter().copied()).filter(|slot| self.is_open[slot.index()])
     }
 
     #[inline]
@@ -124,34 +195,41 @@ impl FanOut {
 
     /// Iterates over all the cursors of a track.
     pub fn iter_cursors(&self, id: TrackId) -> impl Iterator<Item = &Cursor> {
-        iter_open(self.readers.get_all(id), &self.is_open).map(|(slot, entry)| &self.responders[slot][entry])
+        iter_open(self.readers.get_all(id), &self.is_open)
+            .map(|(slot, entry)| &self.sessions[slot].responder[entry])
     }
 
     /// Iterates over a set of a track's cursors that includes each one with an active route or a fetch.
     pub fn iter_readers(&self, id: TrackId) -> impl Iterator<Item = (Slot, &Cursor)> {
         iter_open(self.readers.get_active(id), &self.is_open)
-            .map(|(slot, entry)| (slot, &self.responders[slot][entry]))
+            .map(|(slot, entry)| (slot, &self.sessions[slot].responder[entry]))
     }
 
     #[inline]
     pub fn handle_records(&mut self, context: &mut Context, id: TrackId, records: &NewRecords) {
         for readers in self.readers.get_active(id).chunks(PREFETCH_LENGTH) {
-            readers.iter().for_each(|(slot, entry)| self.responders[*slot].prefetch_flags(*entry));
+            readers.iter().for_each(|(slot, entry)| self.sessions[*slot].responder.prefetch_flags(*entry));
             for (slot, entry) in iter_open(readers, &self.is_open) {
-                self.responders[slot].handle_records(context, entry, records);
+                self.sessions[slot].responder.handle_records(context, entry, records);
             }
         }
     }
 
     /// Calls [`Self::handle_records`] for the entries of `feed` that this has not read.
-    #[allow(dead_code, reason = "no worker reads the feed yet")]
     pub fn read_feed(&mut self, context: &mut Context, feed: &RecordFeed) {
+        if self.is_empty() {
+            self.feed_position = feed.get_end();
+        }
         for entries in feed.read_entries(&mut self.feed_position).chunks(PREFETCH_LENGTH) {
             for stage in [PrefetchStage::Entries, PrefetchStage::Targets] {
                 entries.iter().for_each(|(id, _)| self.readers.prefetch(*id, stage));
             }
             entries.iter().for_each(|(id, records)| self.handle_records(context, *id, records));
         }
+    }
+
+    pub fn get_feed_position(&self) -> FeedPosition {
+        self.feed_position
     }
 
     /// Prefetches what [`Self::handle_records`] reads for a track.
@@ -171,14 +249,14 @@ impl FanOut {
     ) {
         if availability == Availability::Gone {
             for (slot, entry) in iter_open(self.readers.get_active(id), &self.is_open) {
-                self.responders[slot].schedule_withdrawal(context, entry, scope);
+                self.sessions[slot].responder.schedule_withdrawal(context, entry, scope);
             }
         } else if let Some(state) = availability.to_announced_state()
             && let Some(by_prefix) = self.interest.get(&scope)
         {
             for (prefix, slots) in track.path.ancestor_keys().filter_map(|key| by_prefix.get_entry(key)) {
-                for slot in slots.iter().filter(|slot| self.is_open[**slot]) {
-                    self.responders[*slot].schedule_announcement(
+                for slot in slots.iter().filter(|slot| self.is_open[slot.index()]) {
+                    self.sessions[*slot].responder.schedule_announcement(
                         context,
                         (id, track),
                         (scope, prefix),
@@ -192,41 +270,41 @@ impl FanOut {
     /// Queues the cursors that wait for a missing record, so that they look for it again (D5).
     pub fn wake_cursors(&mut self, context: &mut Context, id: TrackId, track: &Track) {
         for (slot, entry) in iter_open(self.readers.get_active(id), &self.is_open) {
-            self.responders[slot].wake_cursor(context, track, entry);
+            self.sessions[slot].responder.wake_cursor(context, track, entry);
         }
     }
 }
 
 #[inline]
-fn iter_open(readers: &[Reader], is_open: &SlotTable<bool>) -> impl Iterator<Item = Reader> {
-    readers.iter().copied().filter(|(slot, _)| is_open[*slot])
+fn iter_open(readers: &[Reader], is_open: &[bool]) -> impl Iterator<Item = Reader> {
+    readers.iter().copied().filter(|(slot, _)| is_open[slot.index()])
 }
 
-impl Readers for FanOut {
+impl Readers for FanOutShard {
     fn list_read_seqs(&self, id: TrackId, track: &Track, seqs: &mut Vec<Seq>) {
         for (slot, entry) in iter_open(self.readers.get_active(id), &self.is_open) {
-            self.responders[slot].list_cursor_seqs(track, entry, seqs);
+            self.sessions[slot].responder.list_cursor_seqs(track, entry, seqs);
         }
     }
 
     fn is_awaited(&self, id: TrackId, seq: Seq) -> bool {
         iter_open(self.readers.get_all(id), &self.is_open)
-            .any(|(slot, _)| self.responders[slot].is_awaited(id, seq))
+            .any(|(slot, _)| self.sessions[slot].responder.is_awaited(id, seq))
     }
 }
 
-impl Index<Slot> for FanOut {
+impl Index<Slot> for FanOutShard {
     type Output = Responder;
 
     #[inline]
     fn index(&self, slot: Slot) -> &Responder {
-        &self.responders[slot]
+        &self.sessions[slot].responder
     }
 }
 
-impl IndexMut<Slot> for FanOut {
+impl IndexMut<Slot> for FanOutShard {
     #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut Responder {
-        &mut self.responders[slot]
+        &mut self.sessions[slot].responder
     }
 }

@@ -1,0 +1,137 @@
+//! Passing a session's input, output and timers between the core of a relay and the worker that serves it.
+
+use super::{Engine, Role};
+use crate::batch::Batch;
+use crate::handoff::{InputOwner, WorkerCommand, WorkerId, WorkerRequest};
+use crate::limits::MAX_BATCH_BYTES;
+use crate::slot::Slot;
+use crate::timer::Timer;
+
+/// The core's side.
+impl<R: Role> Engine<R> {
+    /// Moves an open session to `worker`, or to the core. Its new thread reports it as writable.
+    pub fn move_session(&mut self, slot: Slot, worker: Option<WorkerId>) {
+        self.notify_worker(slot, WorkerCommand::RemoveSession(slot));
+        self.node.sessions.move_session(slot, worker);
+        self.notify_worker(slot, WorkerCommand::AddSession(slot));
+        let (session, context) = (&mut self.node.sessions[slot], &mut self.node.context);
+        (session.is_writable, session.heartbeats.check_at) = (false, None);
+        context.urgent.push(slot);
+        self.schedule_check(slot, self.node.now());
+    }
+
+    /// Returns whether a worker serves the session in `slot`, and so gets `command`.
+    #[inline]
+    pub(super) fn notify_worker(&mut self, slot: Slot, command: WorkerCommand) -> bool {
+        let worker = self.node.sessions.find_worker(slot);
+        worker.inspect(|worker| self.node.mailbox.push_command(*worker, command)).is_some()
+    }
+
+    /// Passes an urgent session to its worker, behind the output that only the core can build.
+    pub(super) fn wake_worker_session(&mut self, slot: Slot) {
+        if self.role.may_have_core_output(&self.node.sessions[slot]) || self.has_core_output(slot) {
+            self.stage_output(slot);
+        }
+        self.notify_worker(slot, WorkerCommand::Wake(slot));
+    }
+
+    /// Handles [`WorkerRequest::StageOutput`]. Waking the worker without progress would only repeat the request.
+    pub fn handle_output_request(&mut self, slot: Slot) {
+        if self.node.sessions.find_worker(slot).is_some() && self.stage_output(slot) {
+            self.notify_worker(slot, WorkerCommand::Wake(slot));
+        }
+    }
+
+    fn has_core_output(&self, slot: Slot) -> bool {
+        self.node.context.get_outbox(slot).is_some() || self.role.has_core_output(&self.node.sessions[slot])
+    }
+
+    /// Appends a batch to the session's staged output. Returns whether its worker has anything new to do.
+    fn stage_output(&mut self, slot: Slot) -> bool {
+        let handoff = &self.node.sessions[slot].handoff;
+        let (mut bytes, was_blocking) = (Vec::new(), handoff.blocks_route_changes);
+        let max_bytes = MAX_BATCH_BYTES.saturating_sub(handoff.staged_output.len());
+        let (has_output, has_more) = self.write_batch(slot, &mut Batch::new(&mut bytes, max_bytes));
+        let has_output = has_output || self.has_core_output(slot);
+        let handoff = &mut self.node.sessions[slot].handoff;
+        handoff.staged_output.extend_from_slice(&bytes);
+        handoff.has_core_output = has_output;
+        self.dispatch_events();
+        was_blocking || has_more || !bytes.is_empty()
+    }
+
+    /// Passes on an expired `timer` that belongs to another thread. Returns whether it has.
+    #[inline]
+    pub(super) fn forward_timer(&mut self, timer: Timer) -> bool {
+        let slot = timer.get_responder_slot();
+        if !R::IS_WORKER {
+            return slot.is_some_and(|slot| self.notify_worker(slot, WorkerCommand::ExpireTimer(timer)));
+        }
+        let is_local = match timer {
+            Timer::Heartbeat | Timer::Liveness | Timer::Flush | Timer::Free => true,
+            Timer::Input(slot) => self.node.sessions.get(slot).is_some(),
+            _ => slot.is_some_and(|slot| self.node.sessions.get(slot).is_some()),
+        };
+        if !is_local {
+            self.node.mailbox.push_urgent_request(WorkerRequest::ExpireTimer(timer));
+        }
+        !is_local
+    }
+}
+
+/// The worker's side.
+impl<R: Role> Engine<R> {
+    pub fn execute_command(&mut self, command: WorkerCommand) {
+        let context = &mut self.node.context;
+        match command {
+            WorkerCommand::AddSession(slot) => {
+                if let Some(session) = self.node.sessions.get(slot) {
+                    context.deferred.open_session(slot, session.has_relay_peer());
+                    self.schedule_periodic_work();
+                }
+            }
+            WorkerCommand::RemoveSession(slot) => {
+                context.discard_messages(slot);
+                context.deferred.remove(slot);
+            }
+            WorkerCommand::Wake(slot) => context.urgent.push(slot),
+            WorkerCommand::ScheduleCheck(slot, time) => self.insert_check(slot, time),
+            WorkerCommand::ExpireTimer(timer) => context.schedule_work(timer),
+        }
+    }
+
+    /// Asks the core to decode the backlog of the session in `slot`.
+    pub(super) fn pass_input_to_core(&mut self, slot: Slot) {
+        let owner = &mut self.node.sessions[slot].handoff.input_owner;
+        if let InputOwner::Worker | InputOwner::Core = owner {
+            *owner = InputOwner::AwaitedCore;
+            self.node.mailbox.push_urgent_request(WorkerRequest::ExpireTimer(Timer::Input(slot)));
+        }
+    }
+
+    /// Asks the core to close the sessions that this worker cannot continue.
+    pub(super) fn pass_closes_to_core(&mut self) {
+        while let Some((id, reason)) = self.node.pending_closes.pop() {
+            if let Some(slot) = self.node.find_slot(id) {
+                self.node.sessions[slot].handoff.input_owner = InputOwner::Nobody;
+                self.node.mailbox.push_urgent_request(WorkerRequest::Close(id, reason));
+            }
+        }
+    }
+
+    /// Starts `batch` with the session's staged output. Returns whether all of that has fitted.
+    #[inline]
+    pub(super) fn write_staged_output(&mut self, slot: Slot, batch: &mut Batch<'_>) -> bool {
+        let handoff = &mut self.node.sessions[slot].handoff;
+        if !handoff.staged_output.is_empty() {
+            batch.move_staged_bytes(&mut handoff.staged_output);
+            if !batch.has_capacity() {
+                return false;
+            }
+        }
+        if R::IS_WORKER && std::mem::take(&mut handoff.has_core_output) {
+            self.node.mailbox.push_urgent_request(WorkerRequest::StageOutput(slot));
+        }
+        true
+    }
+}

@@ -1,0 +1,27 @@
+//! The forwarder's part in adding workers, moving sessions and starting an exclusive section.
+
+use super::Forwarder;
+use crate::WorkerId;
+use crate::context::Context;
+use crate::routing::Router;
+use crate::slot::Slot;
+
+impl Forwarder {
+    pub fn add_worker(&mut self) {
+        self.fan_out.add_worker(&self.inbound_state.feed);
+    }
+
+    pub fn move_session(&mut self, context: &mut Context, slot: Slot, worker: Option<WorkerId>) {
+        self.fan_out.move_session(context, &self.inbound_state.feed, slot, worker);
+        self.inbound_state.feed.is_enabled = true;
+    }
+
+    /// Handles all that the workers' responders have requested, and drops the new records that all have seen.
+    pub fn handle_worker_requests(&mut self, context: &mut Context, router: &Router) {
+        for slot in self.fan_out.list_requesting_slots() {
+            self.handle_core_requests(context, slot);
+            self.expand_changes(context, router, slot);
+        }
+        self.fan_out.trim_feed(context, &mut self.inbound_state.feed);
+    }
+}

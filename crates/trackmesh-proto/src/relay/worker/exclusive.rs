@@ -1,0 +1,106 @@
+//! The start and the end of an exclusive section, in which the core has the state of every worker.
+
+use super::{IS_DETACHED, IS_NOT_RUNNING, RelayWorker};
+use crate::context::Context;
+use crate::engine::{Engine, Role};
+use crate::handoff::WorkerRequest;
+use crate::node::Node;
+use crate::relay::RelayCore;
+use crate::slot::Slot;
+use crate::{SessionId, Timestamp, WorkerId};
+
+impl RelayCore {
+    /// Returns a new worker, which is attached and has no session.
+    pub fn add_worker(&mut self, now: Timestamp) -> RelayWorker {
+        let Engine { node, role, .. } = &mut self.0;
+        let (id, context) = (node.sessions.add_worker(), &node.context);
+        let worker_node = Node::new(Context::new(now, context.timers.clone(), context.limits.clone()));
+        node.mailbox.commands.push(Vec::new());
+        role.forwarder.add_worker();
+        RelayWorker { id, engine: Some(Engine::new(worker_node, ())), shard: None, commands: Vec::new() }
+    }
+
+    /// Takes the sessions and the requests of `worker`, until [`Self::detach_worker`].
+    pub fn attach_worker(&mut self, worker: &mut RelayWorker) {
+        let (node, worker_node) = (&mut self.0.node, &mut worker.engine.as_mut().expect(IS_NOT_RUNNING).node);
+        self.0
+            .role
+            .forwarder
+            .get_fan_out_mut()
+            .attach_worker(worker.id, worker.shard.take().expect(IS_DETACHED));
+        node.sessions.swap_worker_sessions(worker.id, &mut worker_node.sessions);
+        node.context.statistics.move_from(&mut worker_node.context.statistics);
+        node.mailbox.requests.append(&mut worker_node.mailbox.requests);
+        worker_node.mailbox.is_urgent = false;
+    }
+
+    /// Follows [`Self::attach_worker`] for every worker. The core is then in a state that one thread could have reached.
+    pub fn handle_worker_requests(&mut self, now: Timestamp) {
+        self.0.update(now, |relay, node| {
+            relay.forwarder.handle_worker_requests(&mut node.context, &relay.router)
+        });
+        let mut requests = std::mem::take(&mut self.0.node.mailbox.requests);
+        requests.drain(..).for_each(|request| self.handle_worker_request(now, request));
+        self.0.node.mailbox.requests = requests;
+    }
+
+    /// An earlier request may have closed the session of `request`, but its slot cannot have been reused.
+    fn handle_worker_request(&mut self, now: Timestamp, request: WorkerRequest) {
+        let Engine { node, role: relay, .. } = &mut self.0;
+        match request {
+            WorkerRequest::ExpireTimer(timer) => node.context.schedule_work(timer),
+            WorkerRequest::StageOutput(slot) => self.0.handle_output_request(slot),
+            WorkerRequest::Close(id, reason) => {
+                self.0.update(now, |_, node| node.pending_closes.push((id, reason)))
+            }
+            WorkerRequest::ChangeUsability(slot, is_usable) => {
+                if let Some(id) = node.sessions.get(slot).map(|session| session.id) {
+                    self.0.update(now, |relay, node| relay.handle_usability_change(node, id, is_usable));
+                }
+            }
+            WorkerRequest::MarkResuming(slot) => relay.load_admission.mark_resuming(slot),
+            WorkerRequest::RecordAck { slot, time, bytes_read } => {
+                if node.sessions.get(slot).is_some() {
+                    relay.load_admission.handle_ack(time, slot, bytes_read);
+                }
+            }
+            WorkerRequest::RecordInboundDelay(slot, delay) => {
+                relay.forwarder.get_requester_mut(slot).set_link_delay(delay);
+                relay.forwarder.check_link_delay(&mut node.context, slot);
+            }
+        }
+    }
+
+    /// Returns its sessions to `worker`, with the commands that the section has produced.
+    pub fn detach_worker(&mut self, worker: &mut RelayWorker) {
+        let (node, worker_node) = (&mut self.0.node, &mut worker.engine.as_mut().expect(IS_NOT_RUNNING).node);
+        debug_assert!(node.context.urgent.is_empty(), "`poll_writable` has been drained");
+        worker.shard = Some(self.0.role.forwarder.get_fan_out_mut().detach_worker(worker.id));
+        worker.commands.append(&mut node.mailbox.commands[worker.id.index()]);
+        node.sessions.swap_worker_sessions(worker.id, &mut worker_node.sessions);
+        let (context, worker_context) = (&node.context, &mut worker_node.context);
+        if (&worker_context.timers, &worker_context.limits) != (&context.timers, &context.limits) {
+            (worker_context.timers, worker_context.limits) = (context.timers.clone(), context.limits.clone());
+        }
+        worker_context.reactions.copy_shortage(&context.reactions, Slot::LOCAL);
+    }
+
+    /// Moves `session` to `worker`, or to the core. That thread then reports it as writable.
+    /// It takes a step for each of the session's prefixes and cursors.
+    pub fn move_session(&mut self, now: Timestamp, session: SessionId, worker: Option<WorkerId>) {
+        let has_moved = self.0.update(now, |relay, node| {
+            let slot = node.find_slot(session).filter(|slot| node.sessions.find_worker(*slot) != worker);
+            slot.inspect(|slot| relay.forwarder.move_session(&mut node.context, *slot, worker)).is_some()
+        });
+        if has_moved {
+            self.0.move_session(session.into(), worker);
+        }
+    }
+
+    /// Returns whether [`RelayWorker::run`] would find records that the detached `worker` has not seen.
+    pub fn has_new_records(&self, worker: &RelayWorker) -> bool {
+        let (shard, feed) =
+            (worker.shard.as_ref().expect(IS_DETACHED), &self.0.role.forwarder.get_inbound_state().feed);
+        !shard.is_empty() && feed.count_unread_entries(shard.get_feed_position()) > 0
+    }
+}
