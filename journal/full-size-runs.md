@@ -7,3 +7,54 @@ Origin filters, the reaction budget, I/O threads and the flush budget have lande
 Do the collapses remain, and what is the next bottleneck: the hubs' one thread, the writes of lightly loaded relays, or the hosts that lose CPU?
 
 One machine cannot answer that: the mesh alone used 266 cores. 250 hosts of 5 cores are the fewest that carried it before, and `a244c1b` runs on the same hosts for one trace.
+
+## Method
+
+250 shared virtual machines of 5 cores in 8 regions, 20 to 250 ms apart, with default settings and TLS. Packets crossed userspace tunnels on the hosts' own cores, and processors differ by up to a factor of two.
+Each trace ran once, in the order of the table, after a rehearsal with 200 relays on 25 of the hosts (no violation, p99 295 ms). Both commits generate the same trace, and each used its own replayer.
+
+```sh
+trackmesh bench generate match-night --relays 2000 --tracks 300000 --link-delay --publish-rate 10000000 --hubs 20 --seed 3 --scale-failures \
+    --origins 400 --subscribers 20000    # full. origins: --origins 2000. double: --subscribers 40000. silent: the hub pauses in place of its crash.
+```
+
+## Results at `7183802b`
+
+Times are in ms. "Starved" counts the hosts that lost over 50%, and over 70%, of their CPU to the hypervisor for 3 s.
+
+| Trace | Commit | Starved | Violations | Gaps | Black screen p50 | p99 | Worst second | Delivery p99 | Relay CPU, s | Control GB |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Target, and limit | | | 0 | 0 | | 350, 250 | 430 | 125 | 2,570, 860 | |
+| `full` | `7183802b` | 24, 1 | 2,157 | 7 | 24 | 442 | 770 | 336 | 6,976 | 3.2 |
+| `origins` | `7183802b` | 32, 2 | 4,113 | 1 | 35 | 606 | 1,147 | 459 | 7,208 | 3.9 |
+| `full` | `a244c1b` | 19, 1 | 0 | 0 | 26 | 418 | 573 | 352 | 7,717 | 9.6 |
+| `silent` | `7183802b` | 35, 2 | 139 | 0 | 28 | 467 | 786 | 369 | 6,481 | 3.2 |
+| `double` | `7183802b` | 27, 4 | 20,280 | 2,009 | 48 | 1,802 | 3,473 | 1,737 | 9,472 | 11.2 |
+
+Violations are summed over the promises, so one that breaks two counts twice. **`full` was no better than at `a244c1b`**, which had 551 violations and 721 ms on an earlier, more starved set of hosts.
+`origins` no longer collapses: on those earlier hosts it had 133,183 violations and 55 GB. No relay panicked.
+
+### Where the time goes in `full`
+
+Each cell with three values is what half, 90% and all of the hosts or threads stay within.
+
+| Seconds | Joins, p50 and p99 | A host's slowest join | Busy, % | Stolen, % | Edge thread runs; waits for a core, % | Hub | Core |
+|---|---|---|---|---|---|---|---|
+| Idle, before the first frame | | | 7/12/17 | 2/16/50 | 0/1/3; 0/0/5 | 4/7/11; 1/2/8 | 1/1/2; 0/1/7 |
+| 2 to 4, the opening | 82, 557 | 801/2,971/5,484 | 42/49/65 | 7/38/68 | 5/10/26; 6/17/44 | 33/41/53; 11/17/23 | 27/32/36; 11/23/46 |
+| 4 to 18, two goals | 22, 516 | 2,262/6,504/10,849 | 45/52/65 | 7/30/77 | 5/9/32; 8/22/68 | 32/39/52; 12/18/27 | 24/29/32; 15/25/49 |
+| 18 to 20, a goal and a hub's crash | 21, 483 | 436/967/2,670 | 43/50/60 | 8/38/61 | 5/8/49; 6/21/68 | 29/35/74; 11/20/24 | 22/26/32; 13/23/37 |
+| 23 to 28 | 20, 336 | 371/548/2,060 | 43/48/59 | 7/32/67 | 5/8/45; 6/18/59 | 29/34/78; 11/18/26 | 22/26/32; 11/21/28 |
+
+In seconds 4 to 18, edges used 118 of the 1,250 cores, hubs 55, cores 36, the replayers 103, and tunnels and the kernel 243. The hypervisor took 153, and 530 were idle. Nothing waited for a disk.
+The median host sent 33 MB/s. The slowest 1% of joins waited 199 ms for their marker, 581 for a frame and 95 for the newest group, with a mean round trip of 137.
+
+- **The hubs' thread is not the limit here.** It runs a third of the time.
+- **Relay CPU is writes and wake-ups.** Relays made 2.4 million writes a second, of 19 frames each, and spent half of their time in the kernel. Waking and switching threads was 29% of their samples in `silent`, decoding input 14%, and page faults 6%.
+  The hosts are under 60% busy, so the flush policy stays at its fastest, although threads wait for a core about as long as they run.
+- **The last were last because of one host.** It lost 87% of its CPU for 3 s, and had a core relay and eight edges. Most of the listed violations name its viewers, or matches that were published on it. Their publishers had a healthy second relay, and did not use it.
+  166 stalls had no notice in time, which no shortage of CPU excuses.
+- **The opening is slower than at `a244c1b`.** The p99 of seconds 2 to 6 was 328, 508, 573, 344 and 360 there, 393, 754, 606, 770 and 524 in `full`, and 475, 737, 754, 786 and 524 in `silent`.
+  Its first 4 s still have 13 million path updates, 590,000 claim requests and 746 MB of routing messages.
+- `silent` ended with 11 cases of stale interest between cores and hubs, and `double` with 113.
+- In `double` the hosts were 69% busy, a core relay's thread waited for a core as long as it ran, and the p99 rose to the end.
