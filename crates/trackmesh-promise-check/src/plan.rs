@@ -17,6 +17,8 @@ pub const LOAD_PREFIX: &str = "/load";
 #[derive(Debug, Default, Serialize)]
 pub struct Plan {
     pub relay_count: usize,
+    /// The relays with a `transit_cost` of 1,000, which learn only the origins that they request.
+    pub edge_relays: Vec<usize>,
     pub publishers: Vec<Publisher>,
     /// A client's links, in order, are its relay list.
     pub links: Vec<Link>,

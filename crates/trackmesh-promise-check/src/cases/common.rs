@@ -50,6 +50,12 @@ pub fn enable_security(plan: Plan) -> Plan {
     Plan { is_secured: true, ..plan }
 }
 
+/// Makes an edge of each relay that a client dials.
+pub fn enable_edges(plan: Plan) -> Plan {
+    let client_links = plan.links.iter().filter(|link| !matches!(link.dialler, Node::Relay(_)));
+    Plan { edge_relays: client_links.map(|link| link.relay).collect(), ..plan }
+}
+
 pub fn create_cut(link: usize) -> Fault {
     Fault::Cut { link, direction: Direction::Both }
 }

@@ -12,7 +12,7 @@ mod sources;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 
-use self::common::{VIDEO, create_chain, create_cut, create_diamond, enable_security};
+use self::common::{VIDEO, create_chain, create_cut, create_diamond, enable_edges, enable_security};
 use self::{breaks::*, capacity::*, edits::*, failover::*, isolation::*, overload::*, sources::*};
 use crate::plan::Direction::{FromDialler, ToDialler};
 use crate::plan::Fault::{Cut, Drain, Kill, Pause, Reset, StopReading};
@@ -109,6 +109,12 @@ const CASES: &[(&str, PlanBuilder)] = &[
     ("fallback-edge-pause", |rng| build_fallback(rng, Pause(Relay(3)))),
     ("fallback-edge-drain", |rng| build_fallback(rng, Drain { relay: 3 })),
     ("fallback-edge-isolated", |rng| build_isolated_relay(rng, [1, 3])),
+    ("edges-diamond-crash", |rng| enable_edges(build_outage(rng, create_diamond(), Kill(Relay(1))))),
+    ("edges-fallback-origin-crash", |rng| enable_edges(build_fallback(rng, Kill(Relay(0))))),
+    ("edges-fallback-edge-isolated", |rng| enable_edges(build_isolated_relay(rng, [1, 3]))),
+    ("edges-break-hides-expired-track", |rng| enable_edges(build_track_inside_break(rng, 17.0))),
+    ("edges-backup-after-origin-crash", |_| enable_edges(build_backup(2, Some(Kill(Relay(0)))))),
+    ("edges-overlapping-faults-and-edits", |rng| enable_edges(build_random_faults(rng, 6, 3, Some(0.5)))),
     ("epoch-sequence", |_| build_consecutive_epochs()),
     ("epoch-after-lagging-tail", |_| build_epoch_after_lagging_tail()),
     ("epoch-from-distant-origin", |_| build_distant_older_epoch()),

@@ -139,6 +139,9 @@ impl Mesh {
         let node = Node::Relay(relay);
         let (listen, admin) = (self.relays[relay].listen_port.address, self.relays[relay].admin_port.address);
         let mut config = format!("id = '{node}'\nlisten = '{listen}'\nadmin = '{admin}'\nthreads = 2\n");
+        if self.plan.edge_relays.contains(&relay) {
+            writeln!(config, "transit_cost = 1000")?;
+        }
         for (index, link) in self.plan.list_links(node) {
             writeln!(
                 config,
