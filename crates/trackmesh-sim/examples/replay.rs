@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use clap::Parser;
 use trackmesh_sim::replay::Replay;
-use trackmesh_sim::{HostConfig, NodeConfig, seconds};
+use trackmesh_sim::{HostConfig, NodeConfig, millis, seconds};
 use trackmesh_trace::{SECOND, Trace};
 
 /// The counters that show a reaction to a stall.
@@ -32,6 +32,9 @@ struct Arguments {
     /// The first second that is printed
     #[arg(long, default_value_t = 1)]
     first_second: u64,
+    /// Prints each join that takes at least this many milliseconds
+    #[arg(long, default_value_t = u64::MAX, hide_default_value = true)]
+    slow_join_ms: u64,
     /// Seed of the simulator
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -54,6 +57,10 @@ fn main() -> Result<()> {
     for second in 1..=*columns.end() {
         let totals = replay.run_until(seconds(second))?;
         let world = &mut replay.world;
+        for join in totals.joins.iter().filter(|join| join.wait >= millis(arguments.slow_join_ms)) {
+            let (name, time, wait) = (world.get_name(join.subscriber), join.requested_at, join.wait);
+            println!("join {name} {} at {} ms: {} ms", join.track, time.as_millis(), wait.as_millis());
+        }
         let mut add_value =
             |name: String, value: u64| *rows.entry(name).or_default().entry(second).or_default() += value;
         // A restart resets a counter.
@@ -67,6 +74,9 @@ fn main() -> Result<()> {
             ("timeouts", totals.timeout_count),
             ("delay p50, ms", totals.get_delay(0.5).as_millis() as usize),
             ("delay p99, ms", totals.get_delay(0.99).as_millis() as usize),
+            ("joins", totals.joins.len()),
+            ("join p99, ms", totals.get_join_wait(0.99).as_millis() as usize),
+            ("join max, ms", totals.get_join_wait(1.0).as_millis() as usize),
         ] {
             add_value(format!("all {name}"), value as u64);
         }

@@ -7,10 +7,10 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_proto::{
-    ClientConfig, CloseCode, EndReason, Epoch, Event, Frame, RelayConfig, SessionEvent, Timestamp,
-    TrackHandle, TrackOptions,
+    ClientConfig, CloseCode, EndReason, Epoch, Event, Frame, Path, Prefix, RelayConfig, SessionEvent,
+    Timestamp, TrackHandle, TrackOptions,
 };
 use trackmesh_trace::{Action, Client, Fault, MILLISECOND, Micros, Trace, identify_payload};
 
@@ -38,6 +38,18 @@ pub struct Replay<'a> {
     due_frames: BinaryHeap<Reverse<(Micros, usize, u64)>>,
     /// The number of the frame that each subscriber must get next, unless a notice precedes it.
     expected_frames: FxHashMap<(NodeId, Epoch), u64>,
+    /// Each subscriber's prefixes, with the time of their addition and the tracks that have had a frame since.
+    interests: FxHashMap<NodeId, Vec<(Prefix, Timestamp, FxHashSet<Path>)>>,
+}
+
+/// The first frame of a track that an edit has newly covered.
+#[derive(Debug)]
+pub struct Join {
+    pub subscriber: NodeId,
+    pub track: Path,
+    /// The time of the edit in the trace, or the track's start if that is later.
+    pub requested_at: Duration,
+    pub wait: Duration,
 }
 
 /// What happened in one period.
@@ -51,13 +63,22 @@ pub struct Totals {
     pub timeout_count: usize,
     /// The age of each delivered group start that follows another frame of its track, in ascending order.
     pub delays: Vec<Duration>,
+    /// In ascending order of `wait`.
+    pub joins: Vec<Join>,
 }
 
 impl Totals {
     pub fn get_delay(&self, quantile: f64) -> Duration {
-        let index = (self.delays.len().saturating_sub(1) as f64 * quantile) as usize;
-        self.delays.get(index).copied().unwrap_or_default()
+        find_quantile(&self.delays, quantile).copied().unwrap_or_default()
     }
+
+    pub fn get_join_wait(&self, quantile: f64) -> Duration {
+        find_quantile(&self.joins, quantile).map_or(Duration::ZERO, |join| join.wait)
+    }
+}
+
+fn find_quantile<T>(sorted_values: &[T], quantile: f64) -> Option<&T> {
+    sorted_values.get((sorted_values.len().saturating_sub(1) as f64 * quantile) as usize)
 }
 
 impl<'a> Replay<'a> {
@@ -100,6 +121,7 @@ impl<'a> Replay<'a> {
             handles,
             due_frames,
             expected_frames,
+            interests: FxHashMap::default(),
         })
     }
 
@@ -123,6 +145,7 @@ impl<'a> Replay<'a> {
             self.write_due_frames(self.time)?;
         }
         totals.delays.sort_unstable();
+        totals.joins.sort_by_key(|join| join.wait);
         Ok(totals)
     }
 
@@ -146,6 +169,13 @@ impl<'a> Replay<'a> {
             }
             Action::Interest { subscriber, ref prefixes } => {
                 let prefixes = parse_prefixes(prefixes);
+                let interest = self.interests.entry(self.subscribers[subscriber]).or_default();
+                interest.retain(|(prefix, ..)| prefixes.iter().any(|kept| kept == prefix));
+                for prefix in prefixes.iter() {
+                    if interest.iter().all(|(other, ..)| other != prefix) {
+                        interest.push((prefix.clone(), world.now(), FxHashSet::default()));
+                    }
+                }
                 _ = world.update_subscriber(self.subscribers[subscriber], |core, now| {
                     core.set_interest(now, prefixes)
                 });
@@ -220,6 +250,23 @@ impl<'a> Replay<'a> {
             "{track} has frame {number}, expected {expected:?}"
         );
         totals.frame_count += 1;
+        if expected.is_none()
+            && let Some((_, added_at, tracks)) = self
+                .interests
+                .get_mut(&node)
+                .into_iter()
+                .flatten()
+                .find(|(prefix, ..)| prefix.contains(track))
+            && tracks.insert(track.clone())
+        {
+            let start = (*added_at).max(Timestamp::from_micros(publication.start) + START_DELAY);
+            totals.joins.push(Join {
+                subscriber: node,
+                track: track.clone(),
+                requested_at: start.duration_since(Timestamp::ZERO + START_DELAY),
+                wait: self.world.now().duration_since(start),
+            });
+        }
         if expected.is_some() && publication.is_group_start(number) {
             let written_at = Timestamp::from_micros(publication.get_frame_time(number)) + START_DELAY;
             totals.delays.push(self.world.now().duration_since(written_at));
