@@ -83,7 +83,6 @@ A quarter of the random meshes' relays are now edges. The promise check has none
 
 - **The first join of a match on an edge takes one more round trip to its hubs**, and a write to each. That is about 1 ms in a region. An edge far from its hubs should have a `transit_cost` of 999.
   It could instead keep `/` while the table has been small for a minute.
-- [Bug 970](bugs/bug-970-withdrawal-during-filter-answer.md) and [bug 971](bugs/bug-971-clip-behind-a-stub.md).
 - R9 moves the origins without demand off a slow hub, but not those that the edge does not know. A new one lagged by 850 ms before it moved.
 - An edge with only stubs as neighbours, or none, gives a subscriber that was absent for over 10 s a gap for all its interest, if its prefix is new to the filter.
 - Two partitions without any reachable origin, which only a stub joins, exchange the history of a forgotten origin only once some origin appears.

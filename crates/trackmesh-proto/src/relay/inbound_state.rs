@@ -37,6 +37,8 @@ pub(super) struct InboundState {
     pub feed: crate::record_feed::RecordFeed,
     pub fan_in: FanIn,
     pub demand: Demand,
+    /// The clients' prefixes that wait for the router's filter, in scopes without an origin (R10).
+    pub unresolved_demand: Demand,
     pub awaited_demand: AwaitedDemand,
     pub upstreams: UpstreamSelector,
     pub local_tracks: LocalTracks,
@@ -248,7 +250,10 @@ impl InboundState {
             (scope.has_records() || !self.overdue_scopes.contains_key(&scope))
                 && !self.has_upstream_listing(scope, path)
         };
-        self.demand.get(scope).find_outermost(path).is_some()
+        let client_scope = Scope::ANY.with_class(scope.get_class().without_share());
+        (self.demand.get(scope).find_outermost(path))
+            .or_else(|| self.unresolved_demand.get(client_scope).find_outermost(path))
+            .is_some()
             && (awaits_listing() || self.fan_in.iter_suppliers(id).any(is_previous))
             && self.iter_accepted_routes(id, &[scope]).next().is_none()
     }

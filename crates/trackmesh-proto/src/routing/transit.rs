@@ -368,12 +368,17 @@ impl Router {
     }
 
     /// Returns whether a neighbour or the configuration requires transit. A neighbour without R11 sends no digest.
+    ///
+    /// A neighbour with no other link does not wait for a disagreement. A new origin would otherwise be advertised
+    /// 100 ms after this edge's own tracks, and a subscriber would skip its earlier epochs (S3).
     fn is_transit_required(&self) -> bool {
+        let has_origins = self.transit.current_summary.reachability.origin_count > 0;
+        let needs_transit = |digest: Digest| digest.requests_transit || has_origins && !digest.is_multihomed;
         self.transit_cost < MIN_EDGE_TRANSIT_COST
             || self.neighbours.iter().any(|(_, neighbour)| {
                 !neighbour.is_closed
                     && (!neighbour.serves_filters
-                        || neighbour.transit.received_digest.is_some_and(|digest| digest.requests_transit))
+                        || neighbour.transit.received_digest.is_some_and(needs_transit))
             })
     }
 

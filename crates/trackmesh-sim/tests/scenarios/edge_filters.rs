@@ -153,6 +153,28 @@ fn track_that_begins_around_its_request_is_delivered_from_its_first_group() {
     });
 }
 
+/// The upstream's marker for the removal arrives while the filter's answer for `/cup` is outstanding.
+#[test]
+fn cached_track_stays_announced_while_a_wider_prefix_waits_for_the_filter() {
+    run_cases([1, 2, 3].map(millis), |simulation, &delay| {
+        let Region { venues, edges, .. } = Region::start(&mut simulation.world);
+        let publisher = simulation.world.add_publisher("encoder", &venues[..1]);
+        let subscriber = add_viewer(simulation, edges[0], "/cup/final");
+        simulation.run_for(seconds(1))?;
+        let track = simulation.publish_track(publisher, "/cup/final/cam-1/720p", TrackPattern::VIDEO);
+        simulation.run_for(seconds(3))?;
+        simulation.set_frozen(publisher, true);
+        simulation.run_for(seconds(2))?;
+        simulation.set_interest(subscriber, &[]);
+        simulation.run_for(delay)?;
+        simulation.set_interest(subscriber, &["/cup"]);
+        simulation.run_for(seconds(4))?;
+        let transitions = list_transitions(simulation, subscriber, track);
+        ensure!(!transitions.iter().any(|name| name == "interrupted"), "`transitions` is {transitions:?}");
+        Ok(())
+    });
+}
+
 /// Adds a track behind the core, and its viewer on a relay that has only the first hub.
 fn start_stream_through_first_hub(
     simulation: &mut Simulation,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_proto::{DEFAULT_PRIORITY, Event};
+use trackmesh_proto::{DEFAULT_PRIORITY, Event, RelayConfig};
 
 use crate::common::*;
 use crate::fixtures::*;
@@ -90,42 +90,52 @@ fn ended_epoch_from_a_distant_origin_never_follows_a_later_one() {
 }
 
 /// The edge learns the claim of the far origin together with a later clip of the near one, and needs a round trip to list it.
+/// With a `transit_cost` of 1,000, the near relay is an edge that has to carry transit (R11).
 #[test]
 fn first_clip_of_a_new_origin_precedes_the_later_clips_of_another() {
     let breaks = [Break::Silent, Break::Reset].map(Some);
     let faults = iproduct!(breaks, [1_200, 4_000, 6_000].map(millis), [1, 30].map(millis), [millis(400)]);
-    let cases = iproduct!(faults.chain([(None, Duration::ZERO, millis(75), millis(50))]), [2, 5]);
-    run_cases(cases, |simulation, &((kind, break_duration, delay, clip_duration), clip_count)| {
-        let [far, near, edge] = add_chain(&mut simulation.world, LinkConfig::default());
-        simulation.world.update_link(near, edge, |link| link.delay = delay);
-        let sources = Vec::from_iter((0..=clip_count).map(|index| {
-            let origin = [near, far][index % 2];
-            Encoder::DEFAULT.add_publisher(&mut simulation.world, &format!("source-{index}"), origin)
-        }));
-        let viewer = add_viewer(simulation, edge, "/league");
-        simulation.run_for(seconds(3))?;
-        simulation.begin_faults();
-        let mut tracks = vec![simulation.publish_track(sources[0], CAMERA, TrackPattern::VIDEO)];
-        simulation.run_for(seconds(2))?;
-        simulation.end_track(tracks[0]);
-        simulation.run_for(millis(200))?;
+    let cases = iproduct!(faults.chain([(None, Duration::ZERO, millis(75), millis(50))]), [2, 5], [0, 1_000]);
+    run_cases(
+        cases,
+        |simulation, &((kind, break_duration, delay, clip_duration), clip_count, transit_cost)| {
+            let [far, near, edge] = ["r0", "r1", "r2"].map(|id| {
+                let config = RelayConfig { transit_cost, ..RelayConfig::new(id.parse().unwrap()) };
+                simulation.world.add_node(NodeConfig::Relay(config))
+            });
+            simulation.world.add_link(near, far, LinkConfig::default());
+            simulation.world.add_link(edge, near, LinkConfig { delay, ..LinkConfig::default() });
+            let sources = Vec::from_iter((0..=clip_count).map(|index| {
+                let origin = [near, far][index % 2];
+                Encoder::DEFAULT.add_publisher(&mut simulation.world, &format!("source-{index}"), origin)
+            }));
+            let viewer = add_viewer(simulation, edge, "/league");
+            simulation.run_for(seconds(3))?;
+            simulation.begin_faults();
+            let mut tracks = vec![simulation.publish_track(sources[0], CAMERA, TrackPattern::VIDEO)];
+            simulation.run_for(seconds(2))?;
+            simulation.end_track(tracks[0]);
+            simulation.run_for(millis(200))?;
 
-        kind.inspect(|kind| kind.inject(&mut simulation.world, [near, edge]));
-        let repair_time = simulation.world.now() + break_duration;
-        let clip_duration = clip_duration.min(break_duration.max(seconds(1)) / (2 * clip_count as u32));
-        for source in &sources[1..] {
-            tracks.push(simulation.publish_track(*source, CAMERA, TrackPattern::VIDEO));
-            simulation.run_for(clip_duration)?;
-            simulation.end_track(tracks[tracks.len() - 1]);
-            simulation.run_for(clip_duration)?;
-        }
-        simulation.run_until(repair_time.max(simulation.world.now()))?;
-        kind.inspect(|kind| kind.repair(&mut simulation.world, [near, edge]));
-        finish_tracks(simulation)?;
+            kind.inspect(|kind| kind.inject(&mut simulation.world, [near, edge]));
+            let repair_time = simulation.world.now() + break_duration;
+            let clip_duration = clip_duration.min(break_duration.max(seconds(1)) / (2 * clip_count as u32));
+            for source in &sources[1..] {
+                tracks.push(simulation.publish_track(*source, CAMERA, TrackPattern::VIDEO));
+                simulation.run_for(clip_duration)?;
+                simulation.end_track(tracks[tracks.len() - 1]);
+                simulation.run_for(clip_duration)?;
+            }
+            simulation.run_until(repair_time.max(simulation.world.now()))?;
+            kind.inspect(|kind| kind.repair(&mut simulation.world, [near, edge]));
+            finish_tracks(simulation)?;
 
-        tracks.iter().try_for_each(|track| Reception::new(simulation, viewer, *track)?.check_complete())?;
-        check_starts(simulation, viewer, &tracks, &Vec::from_iter(0..=clip_count))
-    });
+            tracks
+                .iter()
+                .try_for_each(|track| Reception::new(simulation, viewer, *track)?.check_complete())?;
+            check_starts(simulation, viewer, &tracks, &Vec::from_iter(0..=clip_count))
+        },
+    );
 }
 
 #[test]

@@ -17,6 +17,7 @@ use self::claims::ClaimUpdate;
 use self::queue::ChangeQueue;
 use super::demand::Change;
 use super::inbound_state::InboundState;
+use super::scans::Scan;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::routing::Router;
@@ -32,8 +33,9 @@ pub(super) struct ClientDemand {
     priority_prefixes: BTreeSet<Prefix>,
     queues: HashMap<Slot, ChangeQueue>,
     claim_updates: BTreeMap<Scope, ClaimUpdate>,
-    /// The clients whose next addition waits for the answer to the router's filter (R10).
-    unresolved_clients: BTreeSet<Slot>,
+    /// The clients whose next addition waits for the answer to the router's filter (R10), with their entries in
+    /// `InboundState::unresolved_demand`.
+    unresolved_clients: BTreeMap<Slot, Vec<Prefix>>,
 }
 
 #[derive(Debug, Default)]
@@ -59,21 +61,19 @@ pub(super) enum Expansion {
 impl ClientDemand {
     pub fn remove_session(&mut self, slot: Slot) {
         self.queues.remove(&slot);
-        self.unresolved_clients.remove(&slot);
+        debug_assert!(!self.unresolved_clients.contains_key(&slot), "`slot` has unexpanded changes");
     }
 
     /// Lists the prefixes that the router's filter lacks for the client's queued additions.
     pub fn list_unrequested_prefixes(&self, router: &Router, slot: Slot) -> Vec<Prefix> {
-        let mut prefixes = self.queues.get(&slot).map(ChangeQueue::summarise_additions).unwrap_or_default();
+        let mut prefixes = self.unresolved_clients.get(&slot).cloned().unwrap_or_default();
         prefixes.retain(|prefix| !router.is_prefix_requested(prefix));
         prefixes
     }
 
     /// Continues the expansions that have waited for the router's filter.
-    pub fn wake_unresolved_clients(&mut self, context: &mut Context) {
-        for slot in std::mem::take(&mut self.unresolved_clients) {
-            context.schedule_work(Timer::ClientDemand(slot));
-        }
+    pub fn wake_unresolved_clients(&self, context: &mut Context) {
+        self.unresolved_clients.keys().for_each(|slot| context.schedule_work(Timer::ClientDemand(*slot)));
     }
 
     /// Returns the first prefix of any client in `paths`.
@@ -93,6 +93,7 @@ impl ClientDemand {
 
     pub fn has_changes(&self, slot: Slot) -> bool {
         self.queues.get(&slot).is_some_and(|queue| !queue.is_empty())
+            || self.unresolved_clients.contains_key(&slot)
     }
 
     /// Returns whether the client's next change is a removal.
@@ -111,6 +112,38 @@ impl ClientDemand {
         inbound_state: &mut InboundState,
         router: &Router,
         (slot, class): (Slot, InterestClass),
+        handle_added: impl FnMut(Prefix),
+    ) -> Expansion {
+        let expansion = self.apply_changes(context, inbound_state, router, (slot, class), handle_added);
+        if expansion != Expansion::Unresolved && !self.unresolved_clients.contains_key(&slot) {
+            return expansion;
+        }
+        // Their cached tracks stay pending, although an earlier removal has ended the demand for them (E7).
+        let (scope, prefixes) =
+            (Scope::ANY.with_class(class.without_share()), self.queues[&slot].summarise_additions());
+        for prefix in &prefixes {
+            inbound_state.unresolved_demand.apply_change(scope, prefix, Change::Add);
+        }
+        let previous_prefixes = match prefixes.is_empty() {
+            true => self.unresolved_clients.remove(&slot),
+            false => self.unresolved_clients.insert(slot, prefixes),
+        };
+        for prefix in previous_prefixes.unwrap_or_default() {
+            context.budget.spend(Work::Visit, 1);
+            if inbound_state.unresolved_demand.apply_change(scope, &prefix, Change::Remove) {
+                let InboundState { scans, store, .. } = inbound_state;
+                scans.start(context, store, Scan::RefreshUnlisted, scope, prefix.to_range());
+            }
+        }
+        expansion
+    }
+
+    fn apply_changes(
+        &mut self,
+        context: &mut Context,
+        inbound_state: &mut InboundState,
+        router: &Router,
+        (slot, class): (Slot, InterestClass),
         mut handle_added: impl FnMut(Prefix),
     ) -> Expansion {
         let queue = self.queues.entry(slot).or_default();
@@ -120,10 +153,7 @@ impl ClientDemand {
             }
             let client_count = self.prefixes.get(&prefix).map_or(0, |entry| entry.client_count);
             let scopes = match (change, client_count) {
-                (Change::Add, 0) if !router.is_prefix_resolved(&prefix) => {
-                    self.unresolved_clients.insert(slot);
-                    return Expansion::Unresolved;
-                }
+                (Change::Add, 0) if !router.is_prefix_resolved(&prefix) => return Expansion::Unresolved,
                 (Change::Add, 0) => router
                     .find_origins(&prefix)
                     .into_iter()

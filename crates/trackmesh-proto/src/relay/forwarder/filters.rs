@@ -10,7 +10,7 @@ use crate::slot::Slot;
 impl Forwarder {
     /// Continues the expansions that have waited for the router's filter.
     pub fn wake_unresolved_clients(&mut self, context: &mut Context) {
-        self.client_demands.values_mut().for_each(|demand| demand.wake_unresolved_clients(context));
+        self.client_demands.values().for_each(|demand| demand.wake_unresolved_clients(context));
     }
 
     /// Returns the first prefix in `paths` of any client, or of the watch on local tracks.

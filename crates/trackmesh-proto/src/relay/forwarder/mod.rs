@@ -112,6 +112,7 @@ impl Forwarder {
             feed: Default::default(),
             fan_in,
             demand,
+            unresolved_demand: Default::default(),
             awaited_demand: Default::default(),
             upstreams,
             local_tracks,
