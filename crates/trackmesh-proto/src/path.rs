@@ -1,6 +1,6 @@
 //! Track paths and prefixes.
 
-use std::borrow::Borrow;
+use std::borrow::{Borrow, Cow};
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -52,6 +52,20 @@ impl Path {
         Self(arcstr::literal!("/"))
     }
 
+    /// Returns the concatenation of `parts`, with one allocation.
+    #[inline]
+    fn from_parts<const N: usize>(parts: [&str; N]) -> Self {
+        let key = ArcStr::init_with(parts.iter().map(|part| part.len()).sum(), |mut bytes| {
+            for part in parts {
+                bytes
+                    .split_off_mut(..part.len())
+                    .expect("the length is the sum")
+                    .copy_from_slice(part.as_bytes());
+            }
+        });
+        Self(key.expect("each part is UTF-8"))
+    }
+
     pub fn is_root(&self) -> bool {
         self.0.len() == 1
     }
@@ -94,7 +108,7 @@ impl Path {
     /// Returns the least key above this path and its descendants. It is valid only as a range bound.
     pub(crate) fn to_upper_bound(&self) -> Self {
         // `0` is the byte after `/`.
-        Self([&self.0[..self.0.len() - 1], "0"].concat().into())
+        Self::from_parts([&self.0[..self.0.len() - 1], "0"])
     }
 
     /// Returns the range of the paths that this prefix covers.
@@ -104,7 +118,7 @@ impl Path {
 
     /// Returns the range that has only this path.
     pub(crate) fn to_exact_range(&self) -> Range<Self> {
-        self.clone()..Self([&self.0, "\0"].concat().into())
+        self.clone()..Self::from_parts([&self.0, "\0"])
     }
 
     /// Returns the ranges, in order, of the paths within this prefix that none of `nested` covers.
@@ -146,32 +160,27 @@ impl FromStr for Path {
         }
         let relative_path = text.strip_prefix('/').unwrap_or(text);
         let relative_path = relative_path.strip_suffix('/').unwrap_or(relative_path);
-        let mut key = String::with_capacity(relative_path.len() + 2);
-        key.push('/');
-        if relative_path.is_ascii() {
-            key.push_str(relative_path);
-        } else {
-            key.extend(relative_path.nfc());
+        let is_printable_ascii = relative_path.bytes().all(|byte| matches!(byte, b' '..=b'~'));
+        let relative_path: Cow<'_, str> =
+            if is_printable_ascii { relative_path.into() } else { relative_path.nfc().collect() };
+        if relative_path.len() >= MAX_PATH_BYTES {
+            return Err(PathError::TooLong { byte_count: relative_path.len() + 1 });
         }
-        if key.len() > MAX_PATH_BYTES {
-            return Err(PathError::TooLong { byte_count: key.len() });
-        }
-        if key.chars().any(char::is_control) {
+        if !is_printable_ascii && relative_path.chars().any(char::is_control) {
             return Err(PathError::ControlCharacter { path: text.into() });
         }
         let mut depth = 0;
-        for segment in key[1..].split('/') {
+        for segment in relative_path.as_bytes().split(|byte| *byte == b'/') {
             match segment {
-                "" => return Err(PathError::EmptySegment { path: text.into() }),
-                "." | ".." => return Err(PathError::DotSegment { path: text.into() }),
+                b"" => return Err(PathError::EmptySegment { path: text.into() }),
+                b"." | b".." => return Err(PathError::DotSegment { path: text.into() }),
                 _ => depth += 1,
             }
         }
         if depth > MAX_PATH_DEPTH {
             return Err(PathError::TooDeep { depth });
         }
-        key.push('/');
-        Ok(Self(key.into()))
+        Ok(Self::from_parts(["/", &relative_path, "/"]))
     }
 }
 

@@ -80,7 +80,15 @@ impl Cut {
                 None => self.stage = Stage::Compare { index: 0 },
             },
             &mut Stage::Compare { index } => {
-                self.stage = match self.remove.as_slice().get(index) {
+                let prefix = self.remove.as_slice().get(index);
+                // Most removed prefixes are synced, and lose all their coverage.
+                if let Some(prefix) = prefix.filter(|prefix| !interest.get(scope).overlaps(prefix))
+                    && synced.update(scope, |synced| synced.remove(prefix))
+                {
+                    self.stage = Stage::Compare { index: index + 1 };
+                    return Ok(Some(CutStep::Uncovered(prefix.to_range())));
+                }
+                self.stage = match prefix {
                     Some(prefix) if interest.get(scope).covers(prefix) => Stage::Compare { index: index + 1 },
                     Some(prefix) => Stage::Uncover { index, paths: prefix.to_range(), last_synced: None },
                     None => Stage::Report,

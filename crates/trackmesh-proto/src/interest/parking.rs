@@ -65,7 +65,13 @@ impl ParkingQueue {
     /// Returns when `path` last lost coverage in `scope`, if that cut may not have visited its tracks.
     #[inline]
     pub fn find_cut_time(&self, scope: Scope, path: &Path) -> Option<Timestamp> {
-        if self.cut_times.is_empty() { None } else { self.cut_times.get(&(scope, path.clone())).copied() }
+        self.cut_times.get(&(scope, path.clone())).copied()
+    }
+
+    /// Returns false if [`Self::find_cut_time`] finds none for any path.
+    #[inline]
+    pub fn has_cut_times(&self) -> bool {
+        !self.cut_times.is_empty()
     }
 
     /// Makes the next cut visit `path`, whose route in `scope` has become active. It includes the slice of

@@ -79,15 +79,26 @@ impl PrefixSet {
 
     /// Returns a member that contains `prefix` or lies within it.
     pub fn find_overlapping<'a>(&'a self, prefix: &'a Prefix) -> Option<&'a Prefix> {
-        self.find_covering(prefix).or_else(|| self.iter_within(prefix).next())
+        self.overlaps(prefix)
+            .then(|| self.find_covering(prefix).or_else(|| self.iter_within(prefix).next()))?
+    }
+
+    /// Returns whether some member contains `prefix` or lies within it. It takes one search.
+    pub(crate) fn overlaps(&self, prefix: &Prefix) -> bool {
+        if self.len() <= MAX_LINEAR_SEARCH_LENGTH {
+            return self.iter().any(|member| member.overlaps(prefix));
+        }
+        self.0.range(..prefix.to_upper_bound()).next_back().is_some_and(|member| member.overlaps(prefix))
     }
 
     /// Adds the coverage of `prefix`, replacing members within it. Returns whether coverage grew.
     pub fn insert(&mut self, prefix: Prefix) -> bool {
-        if self.covers(&prefix) {
-            return false;
+        if self.overlaps(&prefix) {
+            if self.covers(&prefix) {
+                return false;
+            }
+            self.remove_within(&prefix);
         }
-        self.remove_within(&prefix);
         self.0.insert(prefix)
     }
 
@@ -137,7 +148,9 @@ impl PrefixSet {
     }
 
     pub(crate) fn iter_range(&self, paths: &Range<Path>) -> impl Iterator<Item = &Prefix> + use<'_> {
-        self.0.range::<Path, _>(&paths.start..&paths.end)
+        // A search for the end too would double the comparisons.
+        let end = paths.end.clone();
+        self.0.range::<Path, _>(&paths.start..).take_while(move |member| **member < end)
     }
 
     /// Removes the members in `remove`, then adds those in `add`, atomically (E1, E4).

@@ -147,6 +147,11 @@ impl FanIn {
             .map(|(slot, entry)| (slot, &self.requesters[slot][entry]))
     }
 
+    #[inline]
+    pub fn prefetch_suppliers(&self, id: TrackId) {
+        self.suppliers[id].iter().for_each(|(slot, entry)| self.requesters[*slot].prefetch_route(*entry));
+    }
+
     pub fn get_supplier(&self, id: TrackId, slot: Slot) -> Option<&InboundTrack> {
         self.iter_suppliers(id).find(|supplier| supplier.0 == slot).map(|supplier| supplier.1)
     }

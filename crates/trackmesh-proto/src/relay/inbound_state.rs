@@ -265,6 +265,10 @@ impl TrackProvider for InboundState {
         &self.store
     }
 
+    fn prefetch_availability(&self, ids: &[TrackId]) {
+        ids.iter().for_each(|id| self.fan_in.prefetch_suppliers(*id));
+    }
+
     fn get_availability(&self, id: TrackId, scope: Scope) -> Availability {
         let (track, class) = (&self.store[id], scope.get_class());
         if (track.is_ended && !class.has_records()) || !class.includes(track.share) {

@@ -93,6 +93,11 @@ impl Requester {
         Ok(())
     }
 
+    #[inline]
+    pub fn prefetch_route(&self, entry: EntryId) {
+        self.tracks.prefetch(entry);
+    }
+
     /// Returns whether the peer may make statements about the track with `path` and `epoch`.
     pub fn may_publish_epoch(&self, path: &Path, epoch: Epoch) -> bool {
         self.may_publish(path) && epoch.get_source_priority(path) <= self.policy.max_source_priority

@@ -10,14 +10,14 @@ use super::{Cursor, Responder, ResponderEvent, TrackProvider};
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
-use crate::interest::Availability;
+use crate::interest::{Availability, InterestSet};
 use crate::limits::MAX_FRAGMENT_BYTES;
 use crate::stall_detector::MIN_PAST_STALL;
 use crate::statistics::Counter;
 use crate::store::{EntryId, Track, TrackId, TrackStore};
 use crate::timer::Timer;
 use crate::wire::{AgeTiming, TrackMessage, UnparkRun};
-use crate::{Alias, Prefix, Scope, Seq};
+use crate::{Alias, Path, Prefix, Scope, Seq};
 
 /// The epochs of its paths can extend a slice without limit. `UNPARK` takes at most 39 bytes for a
 /// track, so this bounds both the work of a call and the excess of its batch.
@@ -35,9 +35,18 @@ struct RouteOutput<'a, 'b> {
     batch: &'a mut Batch<'b>,
     unparked: Vec<((Scope, RouteState), UnparkRun)>,
     last_timing: Option<AgeTiming>,
+    /// A member of the interest set, which spares most tracks of the slice a search.
+    covering_prefix: Option<(Scope, Prefix)>,
 }
 
 impl RouteOutput<'_, '_> {
+    fn is_covered(&mut self, interest: &InterestSet, scope: Scope, path: &Path) -> bool {
+        self.covering_prefix.as_ref().is_some_and(|key| key.0 == scope && key.1.contains(path))
+            || (interest.get(scope).find_covering(path))
+                .map(|prefix| self.covering_prefix = Some((scope, prefix.clone())))
+                .is_some()
+    }
+
     /// Writes a `message` about the track with `alias`, after any `UNPARK` that is pending for that track.
     fn write_message(&mut self, alias: Alias, message: TrackMessage) {
         if self.unparked.iter().any(|(_, run)| run.alias == alias) {
@@ -151,9 +160,11 @@ impl Responder {
         batch: &mut Batch<'_>,
     ) {
         let mut visit_count = self.listings.fill_slice(provider.get_store(), self.state.get_synced());
-        self.prefetch_cursors(self.listings.iter_slice());
+        provider.prefetch_availability(self.listings.get_slice());
+        self.prefetch_cursors(self.listings.get_slice());
         let old_change_count = self.state.count_route_changes();
-        let mut output = RouteOutput { batch, unparked: Vec::new(), last_timing: None };
+        let covering_prefix = self.listings.get_served_prefix().cloned();
+        let mut output = RouteOutput { batch, unparked: Vec::new(), last_timing: None, covering_prefix };
         while output.batch.has_capacity()
             && visit_count < MAX_VISIT_COUNT
             && let Some((id, is_sorted)) = self.listings.pop_track()
@@ -241,6 +252,15 @@ impl Responder {
         // Announcements come first, so that the cursor runs on when a track changes origin (D9).
         let mut remaining: SmallVec<[(Scope, Availability); 2]> = SmallVec::new();
         for scope in scopes.iter().copied() {
+            let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(scope));
+            let was_switched = self.switched_routes.remove(&(id, scope));
+            // The expiry of a parked route does not depend on its availability.
+            if old_state == Some(RouteState::Parked)
+                && !output.is_covered(self.state.get_interest(), scope, &track.path)
+            {
+                remaining.push((scope, Availability::Gone));
+                continue;
+            }
             let availability = self.get_permitted_availability(provider, id, scope);
             // A relay's track that has expired in the queue is announced and then withdrawn, so that it is named (P4).
             let has_expired = availability == Availability::Gone
@@ -250,9 +270,8 @@ impl Responder {
                 && !self.is_withheld(provider.get_store(), id, scope)
                 && scope.has_records();
             let availability = if has_expired { Availability::Detached } else { availability };
-            let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(scope));
             // A switch that was undone in the queue is announced as a stall, or the peer would ask for no backup (D8).
-            let has_switched_back = self.switched_routes.remove(&(id, scope))
+            let has_switched_back = was_switched
                 && old_state.is_some_and(|state| availability.to_announced_state() == Some(state));
             let availability = if has_switched_back { Availability::Stalled } else { availability };
             if availability == Availability::Gone && old_state.is_none() {
@@ -260,7 +279,7 @@ impl Responder {
             }
             let Some(state) = availability.to_announced_state().filter(|state| {
                 entry.is_none_or(|entry| self.cursors[entry].needs_announcement(track, scope, *state))
-                    && self.state.get_interest().get(scope).covers(&track.path)
+                    && output.is_covered(self.state.get_interest(), scope, &track.path)
             }) else {
                 remaining.push((scope, availability));
                 continue;
@@ -476,7 +495,7 @@ impl Responder {
         let Cursor { track: id, ref routes, .. } = self.cursors[entry];
         let counter = match routes.get(scope) {
             Some(RouteState::Parked)
-                if self.has_parking_expired(context, &provider.get_store()[id], entry, scope) =>
+                if self.has_parking_expired(context, provider.get_store(), entry, scope) =>
             {
                 Counter::RoutesForgotten
             }

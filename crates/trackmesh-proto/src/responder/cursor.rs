@@ -4,7 +4,7 @@ use super::scheduler::Class;
 use super::{Responder, ResponderEvent};
 use crate::context::Context;
 use crate::interest::{RouteKey, Routes};
-use crate::store::{EntryId, Readers, Track, TrackEntry, TrackId};
+use crate::store::{EntryId, Readers, Track, TrackEntry, TrackId, TrackStore};
 use crate::wire::{Chunk, RouteState};
 use crate::{Scope, Seq, Timestamp};
 
@@ -67,6 +67,11 @@ impl Cursor {
         if self.state == CursorState::Live {
             self.state = CursorState::RateDue;
         }
+    }
+
+    /// Returns whether the cursor needs the records of its track.
+    fn is_active(&self) -> bool {
+        self.has_fetches || self.routes.has_active()
     }
 
     /// Returns whether the cursor has a fetch, or a live stream that is behind `end`.
@@ -159,6 +164,7 @@ impl Responder {
         let (now, cursor) = (context.now, &mut self.cursors[entry]);
         let had_live_stream = cursor.routes.has_live_stream();
         let has_changed = cursor.routes.get(scope) != state;
+        let was_active = cursor.is_active();
         let was_held = cursor.routes.get(scope) == Some(RouteState::Held);
         cursor.schedule_rate();
         self.state.set_route(
@@ -182,7 +188,10 @@ impl Responder {
             self.park_times.remove(&cursor.track);
         }
         self.schedule_expiry(context, entry);
-        self.report_cursor(entry);
+        // The first route of a cursor is active.
+        if self.cursors[entry].is_active() != was_active {
+            self.report_cursor(entry);
+        }
     }
 
     pub(super) fn restart_park_timer(&mut self, now: Timestamp, entry: EntryId) {
@@ -194,11 +203,11 @@ impl Responder {
         }
     }
 
-    /// Returns whether the parked route of `track` in `scope` has been uncovered for `park_duration`.
+    /// Returns whether the parked route of a cursor in `scope` has been uncovered for `park_duration`.
     pub(super) fn has_parking_expired(
         &self,
         context: &Context,
-        track: &Track,
+        store: &TrackStore,
         entry: EntryId,
         scope: Scope,
     ) -> bool {
@@ -206,8 +215,12 @@ impl Responder {
         let has_expired = |time: Timestamp| context.now >= time + context.timers.park_duration;
         has_expired(cursor.changed_at)
             && self.park_times.get(&cursor.track).copied().is_none_or(has_expired)
-            && (!track.has_inbound_route
-                || self.uncovered_paths.find_cut_time(scope, &track.path).is_none_or(has_expired))
+            && (!self.uncovered_paths.has_cut_times()
+                || !store[cursor.track].has_inbound_route
+                || self
+                    .uncovered_paths
+                    .find_cut_time(scope, &store[cursor.track].path)
+                    .is_none_or(has_expired))
     }
 
     /// Parks or removes a route. Its fetches are then cancelled (D5).
@@ -227,7 +240,7 @@ impl Responder {
 
     pub(super) fn report_cursor(&mut self, entry: EntryId) {
         let cursor = &self.cursors[entry];
-        let is_active = cursor.has_fetches || cursor.routes.has_active();
+        let is_active = cursor.is_active();
         self.events.push_back(ResponderEvent::CursorChanged { track: cursor.track, entry, is_active });
     }
 

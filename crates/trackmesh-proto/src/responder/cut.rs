@@ -9,11 +9,12 @@ use smallvec::SmallVec;
 use super::{Responder, ResponderEvent};
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work};
+use crate::cache::prefetch;
 use crate::context::Context;
 use crate::interest::{Cut, CutStep};
 use crate::scope::Share;
 use crate::statistics::Counter;
-use crate::store::{EntryId, TrackId, TrackStore};
+use crate::store::{EntryId, PREFETCH_LENGTH, TrackId, TrackStore};
 use crate::timer::Timer;
 use crate::wire::{Edit, TrackMessage};
 use crate::{CloseReason, EditId, Path, Scope, Timestamp};
@@ -41,6 +42,8 @@ impl Responder {
         is_last: bool,
         part: Edit,
     ) -> Result<(), CloseReason> {
+        // An edit and its output touch most of these lines, which would otherwise miss one after another.
+        prefetch(self);
         context.budget.spend(Work::Visit, part.count_prefixes());
         if let Some(edit) =
             self.edit_validator.push_part(&self.policy, &self.state, edit_id, is_last, part)?
@@ -128,8 +131,10 @@ impl Responder {
                     context.budget.spend(Work::Change, 1);
                 }
                 Some(CutStep::Removed(prefix)) => {
-                    if !self.state.get_interest().get(scope).contains(&prefix) {
-                        self.listings.remove_replaced(&(scope, prefix.clone()));
+                    let key = (scope, prefix.clone());
+                    if self.listings.contains(&key) && !self.state.get_interest().get(scope).contains(&prefix)
+                    {
+                        self.listings.remove_replaced(&key);
                     }
                     self.events.push_back(ResponderEvent::PrefixRemoved { scope, prefix });
                     context.budget.spend(Work::Change, 1);
@@ -154,7 +159,8 @@ impl Responder {
         }
         self.listings.forget_examined_paths(scope, &paths);
         self.request_times.remove_paths(scope, &paths);
-        let ids = Vec::from_iter(store.get_index().iter_range(scope, paths.clone()).take(SLICE_LENGTH));
+        let ids = store.get_index().iter_range(scope, paths.clone()).take(SLICE_LENGTH);
+        let ids = SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(ids);
         if ids.len() < SLICE_LENGTH {
             return self.park_routes(context, store, scope, &ids);
         }
@@ -185,8 +191,8 @@ impl Responder {
 
     fn park_routes(&mut self, context: &mut Context, store: &TrackStore, scope: Scope, ids: &[TrackId]) {
         context.budget.spend(Work::Visit, ids.len());
-        self.prefetch_cursors(ids);
         store.prefetch_tracks(ids);
+        self.prefetch_cursors(ids);
         for id in ids {
             let Some(entry) = self.cursors.find(*id) else { continue };
             match self.cursors[entry].routes.get(scope) {

@@ -1,21 +1,56 @@
 //! The cursors of one session that are parked or have no route, in the order in which they expire (E6).
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use smallvec::SmallVec;
 
 use super::{Responder, ResponderEvent};
 use crate::Timestamp;
-use crate::budget::Work;
+use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
-use crate::store::{EntryId, TrackStore};
+use crate::store::{EntryId, PREFETCH_LENGTH, TrackStore};
 use crate::timer::Timer;
 
 /// A session expires its cursors this often at most, so that their withdrawals share a write.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Each cursor with [`super::Cursor::is_in_expiry_queue`], and the earliest time at which it can expire.
-pub(super) type ExpiryQueue = BinaryHeap<Reverse<(Timestamp, EntryId)>>;
+/// Each cursor with [`super::Cursor::is_in_expiry_queue`], by the earliest time at which it can expire. Those of one
+/// edit, or of one batch of withdrawals, share an entry.
+#[derive(Debug, Default)]
+pub(super) struct ExpiryQueue(BTreeMap<Timestamp, SmallVec<[EntryId; 6]>>);
+
+impl ExpiryQueue {
+    fn get_first_deadline(&self) -> Option<Timestamp> {
+        self.0.first_key_value().map(|entry| *entry.0)
+    }
+
+    /// Returns whether `deadline` is new, and precedes all others.
+    fn push(&mut self, deadline: Timestamp, entry: EntryId) -> bool {
+        if let Some(mut last) = self.0.last_entry().filter(|last| *last.key() == deadline) {
+            last.get_mut().push(entry);
+            return false;
+        }
+        let is_first = self.get_first_deadline().is_none_or(|first_deadline| deadline < first_deadline);
+        self.0.entry(deadline).or_default().push(entry);
+        is_first
+    }
+
+    /// Removes some of the cursors that are due at `now`.
+    fn pop_due(&mut self, now: Timestamp) -> SmallVec<[EntryId; PREFETCH_LENGTH]> {
+        let (mut due_entries, max_length) = (SmallVec::new(), PREFETCH_LENGTH.min(SLICE_LENGTH));
+        while due_entries.len() < max_length
+            && let Some(mut first) = self.0.first_entry().filter(|first| *first.key() <= now)
+        {
+            let start = first.get().len().saturating_sub(max_length - due_entries.len());
+            due_entries.extend(first.get_mut().drain(start..));
+            if start == 0 {
+                first.remove();
+            }
+        }
+        due_entries
+    }
+}
 
 impl Responder {
     /// Follows a change of a cursor's routes.
@@ -23,33 +58,34 @@ impl Responder {
         let cursor = &mut self.cursors[entry];
         if cursor.is_expiring() && !std::mem::replace(&mut cursor.is_in_expiry_queue, true) {
             let deadline = context.now + context.timers.park_duration;
-            if self.expiry_queue.peek().is_none_or(|Reverse((first_deadline, _))| deadline < *first_deadline)
-            {
+            if self.expiry_queue.push(deadline, entry) {
                 context.timer_table.set_if_earlier(Timer::CursorExpiry(self.slot), deadline);
             }
-            self.expiry_queue.push(Reverse((deadline, entry)));
         }
     }
 
     /// Handles [`Timer::CursorExpiry`].
     pub fn expire_cursors(&mut self, context: &mut Context, store: &TrackStore) {
         let (timer, retry_at) = (Timer::CursorExpiry(self.slot), context.now + EXPIRY_INTERVAL);
-        while let Some(&Reverse((deadline, entry))) = self.expiry_queue.peek() {
+        while let Some(deadline) = self.expiry_queue.get_first_deadline() {
             if context.now < deadline {
                 return context.timer_table.set(timer, deadline.max(retry_at));
             }
             if !context.budget.has_capacity() {
                 return context.schedule_work(timer);
             }
-            context.budget.spend(Work::Visit, 1);
-            self.expiry_queue.pop();
-            match self.expire_cursor(context, store, entry) {
-                Some(deadline) => self.expiry_queue.push(Reverse((deadline.max(retry_at), entry))),
-                None if self.cursors.len() == 0 => self.scheduler.flags = Default::default(),
-                None => {}
+            let entries = self.expiry_queue.pop_due(context.now);
+            context.budget.spend(Work::Visit, entries.len());
+            entries.iter().for_each(|entry| self.cursors.prefetch(*entry));
+            for entry in entries {
+                match self.expire_cursor(context, store, entry) {
+                    Some(deadline) => _ = self.expiry_queue.push(deadline.max(retry_at), entry),
+                    None if self.cursors.len() == 0 => self.scheduler.flags = Default::default(),
+                    None => {}
+                }
             }
         }
-        self.expiry_queue = ExpiryQueue::new();
+        self.expiry_queue = ExpiryQueue::default();
     }
 
     /// Schedules the withdrawal of parked routes, and later removes the cursor. Returns when to examine it again.
@@ -72,8 +108,7 @@ impl Responder {
         if context.now < deadline {
             return Some(deadline);
         }
-        let track = &store[cursor.track];
-        if cursor.routes.iter_parked().any(|scope| self.has_parking_expired(context, track, entry, scope)) {
+        if cursor.routes.iter_parked().any(|scope| self.has_parking_expired(context, store, entry, scope)) {
             self.listings.insert_changed_track(cursor.track);
             context.deferred.push(self.slot);
             // The withdrawal restarts the cursor's timeout.
@@ -81,7 +116,7 @@ impl Responder {
         }
         if !cursor.routes.is_empty()
             || self.scheduler.flags.is_queued(entry)
-            || (awaits_edit && self.awaits_listing(track))
+            || (awaits_edit && self.awaits_listing(&store[cursor.track]))
         {
             return Some(context.now);
         }

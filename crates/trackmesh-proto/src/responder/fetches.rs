@@ -145,6 +145,7 @@ impl Responder {
         if !jobs.is_empty() {
             self.fetches.by_track.insert(id, jobs);
         } else {
+            self.report_cursor(entry);
             self.fetches.overdue_tracks.remove(&id);
             self.fetches.background_tracks.remove(&id);
         }

@@ -17,7 +17,7 @@ pub(super) type ScopedPrefix = (Scope, Prefix);
 /// are served in round-robin order, so that a small listing does not wait behind a large one.
 #[derive(Debug, Default)]
 pub(super) struct Listings {
-    by_prefix: BTreeMap<ScopedPrefix, Listing>,
+    by_prefix: BTreeMap<ScopedPrefix, Box<Listing>>,
     /// The listings that have output.
     runnable: BTreeSet<ScopedPrefix>,
     last_served: Option<ScopedPrefix>,
@@ -65,14 +65,15 @@ impl Listings {
         self.by_prefix.remove(key);
         self.runnable.remove(key);
         if self.by_prefix.is_empty() {
-            self.examined_keys.clear();
+            // An empty tree keeps its root, which would have left the CPU cache by the next edit.
+            (self.by_prefix, self.runnable, self.examined_keys) = Default::default();
         }
     }
 
     /// Removes the listing of a prefix that an edit has removed. The listings that replace it continue its work.
     pub fn remove_replaced(&mut self, key: &ScopedPrefix) {
         if self.is_partly_examined(key)
-            && let Some(Listing { new_tracks, .. }) = self.by_prefix.get_mut(key)
+            && let Some(Listing { new_tracks, .. }) = self.by_prefix.get_mut(key).map(Box::as_mut)
         {
             if new_tracks.len() > self.inherited_tracks.len() {
                 std::mem::swap(new_tracks, &mut self.inherited_tracks);
@@ -84,7 +85,9 @@ impl Listings {
 
     /// Follows the loss of coverage of `paths`, which must not be empty.
     pub fn forget_examined_paths(&mut self, scope: Scope, paths: &Range<Path>) {
-        self.examined_keys.remove(to_scoped_keys(scope, to_key_range(paths.clone())));
+        if !self.examined_keys.is_empty() {
+            self.examined_keys.remove(to_scoped_keys(scope, to_key_range(paths.clone())));
+        }
     }
 
     fn is_partly_examined(&self, (scope, prefix): &ScopedPrefix) -> bool {
@@ -94,18 +97,18 @@ impl Listings {
 
     /// Starts the listing of an added prefix, unless it has one or `synced` covers it.
     pub fn insert(&mut self, key: ScopedPrefix, synced: &PrefixSet) {
-        if !synced.covers(&key.1) {
-            let (keys, is_partly_synced) =
-                (Some(to_key_range(key.1.to_range())), synced.iter_within(&key.1).next().is_some());
+        let is_partly_synced = synced.overlaps(&key.1);
+        if !(is_partly_synced && synced.covers(&key.1)) {
+            let keys = Some(to_key_range(key.1.to_range()));
             let is_partly_examined = self.is_partly_examined(&key);
             self.runnable.insert(key.clone());
-            self.by_prefix.entry(key).or_insert(Listing {
+            self.by_prefix.entry(key).or_insert(Box::new(Listing {
                 keys,
                 new_tracks: BTreeSet::new(),
                 is_partly_synced,
                 is_partly_examined,
                 synced_scopes: None,
-            });
+            }));
         }
     }
 
@@ -158,8 +161,13 @@ impl Listings {
                 let end = remaining.end.clone();
                 let gap = self.examined_keys.gaps(&to_scoped_keys(key.0, remaining)).next();
                 let Some(Range { start: (_, start), end: (_, gap_end) }) = gap else { break };
-                let next_synced = synced.get(key.0).iter_range(&(start.0.clone()..gap_end.0.clone())).next();
-                let synced_keys = next_synced.map(|prefix| to_key_range(prefix.to_range()));
+                let find_synced =
+                    || synced.get(key.0).iter_range(&(start.0.clone()..gap_end.0.clone())).next();
+                let synced_keys = listing
+                    .is_partly_synced
+                    .then(find_synced)
+                    .flatten()
+                    .map(|prefix| to_key_range(prefix.to_range()));
                 let unsynced_end =
                     synced_keys.as_ref().map_or(&gap_end, |keys| &keys.start).max(&start).clone();
                 let mut keys = store.get_index().iter_keys(key.0, start.clone()..unsynced_end);
@@ -185,8 +193,14 @@ impl Listings {
         skipped_count
     }
 
-    pub fn iter_slice(&self) -> impl Iterator<Item = &TrackId> {
-        self.slice.iter()
+    /// Returns the prefix of the listing that the slice serves, if it still has one. It is in the interest set.
+    pub fn get_served_prefix(&self) -> Option<&ScopedPrefix> {
+        self.last_served.as_ref().filter(|key| self.contains(key))
+    }
+
+    /// Returns the tracks of the slice, or only the first of them if it is partly examined.
+    pub fn get_slice(&self) -> &[TrackId] {
+        self.slice.as_slices().0
     }
 
     /// Returns the next track, and whether it comes from [`Self::prepend_epochs`].

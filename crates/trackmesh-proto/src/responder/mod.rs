@@ -157,6 +157,9 @@ pub(crate) trait TrackProvider {
     /// Returns the best availability of a track among the origins that `origin` selects.
     fn get_availability(&self, id: TrackId, scope: Scope) -> Availability;
 
+    /// Starts to load what [`Self::get_availability`] reads into the CPU cache.
+    fn prefetch_availability(&self, _ids: &[TrackId]) {}
+
     /// Returns whether track `id`, which is gone in `scope`, is live at another origin.
     fn has_other_origin(&self, id: TrackId, scope: Scope) -> bool {
         self.get_availability(id, Scope::ANY.with_class(scope.get_class())) == Availability::Live

@@ -22,6 +22,8 @@ const MAX_COMPARED_PAIRS: usize = 256;
 pub(super) struct RequestTimes {
     /// The members of the interest set whose paths all have one time. Hashing takes a third of the cache misses.
     by_prefix: HashMap<Prefix, (Scope, Timestamp)>,
+    /// A copy of the entry that the latest edit has added to `by_prefix`. Most lookups are for its tracks.
+    newest: Option<(Scope, Prefix, Timestamp)>,
     /// All other paths.
     by_path: RangeMap<(Scope, Path), Timestamp>,
     last_overflow_at: Timestamp,
@@ -32,6 +34,7 @@ pub(super) struct RequestTimes {
 impl RequestTimes {
     /// Precedes the cut of `edit`.
     pub fn start_edit(&mut self, edit: &Edit) {
+        self.newest = None;
         let is_large = edit.add.len() * edit.remove.len() > MAX_COMPARED_PAIRS;
         self.is_nested_edit = is_large
             || edit.add.iter().any(|added| edit.remove.iter().any(|removed| added.overlaps(removed)));
@@ -51,8 +54,10 @@ impl RequestTimes {
     }
 
     fn remove_prefix(&mut self, scope: Scope, prefix: &Prefix) -> Option<Timestamp> {
-        self.by_prefix.get(prefix).filter(|entry| entry.0 == scope)?;
-        self.by_prefix.remove(prefix).map(|entry| entry.1)
+        match self.by_prefix.entry(prefix.clone()) {
+            Entry::Occupied(entry) if entry.get().0 == scope => Some(entry.remove().1),
+            _ => None,
+        }
     }
 
     /// Records `now` for the paths within `prefix` that were not covered.
@@ -63,6 +68,7 @@ impl RequestTimes {
             && let Entry::Vacant(entry) = self.by_prefix.entry(prefix.clone())
         {
             entry.insert((scope, now));
+            self.newest = Some((scope, prefix.clone(), now));
         } else {
             let new_paths = Vec::from_iter(self.by_path.gaps(&prefix.to_scope_range(scope)));
             self.by_path.extend(new_paths.into_iter().map(|paths| (paths, now)));
@@ -77,6 +83,9 @@ impl RequestTimes {
     }
 
     pub fn get_request_time(&self, scope: Scope, path: &Path) -> Timestamp {
+        if let Some(entry) = self.newest.as_ref().filter(|entry| entry.0 == scope && entry.1.contains(path)) {
+            return entry.2;
+        }
         let mut entries = path.ancestor_keys().filter_map(|key| self.by_prefix.get(key));
         let time = entries.find(|entry| entry.0 == scope).map(|entry| entry.1);
         time.or_else(|| self.by_path.get(&(scope, path.clone())).copied()).unwrap_or(self.last_overflow_at)

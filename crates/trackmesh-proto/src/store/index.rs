@@ -38,7 +38,9 @@ impl TrackIndex {
 
     pub fn iter_keys(&self, scope: Scope, range: Range<TrackKey>) -> impl Iterator<Item = &TrackKey> {
         let keys = self.keys.get(&scope.with_class(InterestClass::ALL_RECORDS));
-        keys.map(|keys| keys.range(range)).into_iter().flatten()
+        // A search for the end too would double the comparisons.
+        let keys = keys.map(|keys| keys.range(range.start..)).unwrap_or_default();
+        keys.take_while(move |key| **key < range.end)
     }
 
     /// Iterates, in path order, over the tracks of `origin` in `paths`.

@@ -89,6 +89,13 @@ impl<T> Entries<T> {
     }
 }
 
+/// The tracks of one prefix tend to have adjacent ids. Eight of these get adjacent buckets, and distinct tags.
+#[inline]
+fn hash_track(hasher: &impl BuildHasher, track: TrackId) -> u64 {
+    let offset = u64::from(track.0 % 8);
+    hasher.hash_one(track.0 / 8).wrapping_add(offset | offset << 60)
+}
+
 impl<T> Default for TrackMap<T> {
     fn default() -> Self {
         let (first_vacant, length, ids, hasher, pop_index) = Default::default();
@@ -110,7 +117,7 @@ impl<T: TrackEntry> TrackMap<T> {
 
     #[inline]
     pub fn find(&self, track: TrackId) -> Option<EntryId> {
-        self.ids.find(self.hasher.hash_one(track), |id| self[*id].get_track() == track).copied()
+        self.ids.find(hash_track(&self.hasher, track), |id| self[*id].get_track() == track).copied()
     }
 
     #[inline]
@@ -145,7 +152,7 @@ impl<T: TrackEntry> TrackMap<T> {
             unreachable!("`first_vacant` is the occupied entry {id:?}")
         };
         (self.first_vacant, self.length) = (next, self.length + 1);
-        self.ids.insert(id, |id| self.hasher.hash_one(self.entries.get(*id).get_track()));
+        self.ids.insert(id, |id| hash_track(&self.hasher, self.entries.get(*id).get_track()));
         id
     }
 
@@ -167,7 +174,7 @@ impl<T: TrackEntry> TrackMap<T> {
         let Entry::Occupied(value) = std::mem::replace(&mut self.entries.0[id.index()], vacant) else {
             unreachable!("entry {id:?} has been removed")
         };
-        self.ids.remove(self.hasher.hash_one(value.get_track()), |other| *other == id);
+        self.ids.remove(hash_track(&self.hasher, value.get_track()), |other| *other == id);
         self.length -= 1;
         if self.length == 0 {
             *self = Self::default();
