@@ -1,6 +1,6 @@
 //! What the core of a relay and its workers leave for each other (`journal/worker-responders.md`).
 
-use crate::slot::Slot;
+use crate::slot::{Slot, SlotQueue};
 use crate::timer::Timer;
 use crate::{CloseReason, SessionId, Timestamp};
 
@@ -49,11 +49,13 @@ pub(crate) enum WorkerRequest {
     RecordInboundDelay(Slot, u8),
 }
 
-/// The messages of one thread that have yet to be passed on. The core has only `commands`, and a worker only `requests`.
+/// The messages of one thread that have yet to be passed on.
 #[derive(Debug, Default)]
 pub(crate) struct Mailbox {
     /// By [`WorkerId`].
     pub commands: Vec<Vec<WorkerCommand>>,
+    /// The workers' sessions that have become urgent in this exclusive section.
+    pub urgent_slots: SlotQueue,
     pub requests: Vec<WorkerRequest>,
     /// Whether some of `requests` cannot wait until the core runs for another reason.
     pub is_urgent: bool,

@@ -4,6 +4,7 @@ use super::{Engine, Role};
 use crate::batch::Batch;
 use crate::handoff::{InputOwner, WorkerCommand, WorkerId, WorkerRequest};
 use crate::limits::MAX_BATCH_BYTES;
+use crate::node::Node;
 use crate::slot::Slot;
 use crate::timer::Timer;
 
@@ -16,6 +17,10 @@ impl<R: Role> Engine<R> {
         self.notify_worker(slot, WorkerCommand::AddSession(slot));
         let (session, context) = (&mut self.node.sessions[slot], &mut self.node.context);
         (session.is_writable, session.heartbeats.check_at) = (false, None);
+        // Neither thread may discount a pause that only one of them has noticed yet (L2).
+        let recent_pauses =
+            context.local_health.sum_pauses(context.now.saturating_sub(context.timers.heartbeat_interval));
+        session.detector.discount_local_stall(context.now, recent_pauses);
         context.urgent.push(slot);
         self.schedule_check(slot, self.node.now());
     }
@@ -27,12 +32,40 @@ impl<R: Role> Engine<R> {
         worker.inspect(|worker| self.node.mailbox.push_command(*worker, command)).is_some()
     }
 
-    /// Passes an urgent session to its worker, behind the output that only the core can build.
-    pub(super) fn wake_worker_session(&mut self, slot: Slot) {
-        if self.role.may_have_core_output(&self.node.sessions[slot]) || self.has_core_output(slot) {
-            self.stage_output(slot);
+    /// Passes the urgent sessions of the workers to them, behind the output that only the core can build. It ends an
+    /// exclusive section, so that all changes in that share their messages.
+    pub fn wake_worker_sessions(&mut self) {
+        let event_count = self.node.events.len();
+        self.collect_worker_sessions();
+        while let Some(slot) = self.node.mailbox.urgent_slots.pop() {
+            let Some(session) = self.node.sessions.get(slot) else { continue };
+            if self.node.sessions.find_worker(slot).is_none() {
+                continue;
+            }
+            if self.role.may_have_core_output(session) || self.has_core_output(slot) {
+                self.stage_output(slot);
+            }
+            self.notify_worker(slot, WorkerCommand::Wake(slot));
+            self.collect_worker_sessions();
         }
-        self.notify_worker(slot, WorkerCommand::Wake(slot));
+        // The driver has already polled the core.
+        if !self.node.context.urgent.is_empty() || self.node.events.len() > event_count {
+            self.node.context.schedule_work(Timer::Flush);
+        }
+    }
+
+    /// Moves the workers' sessions from the core's urgent queue to its mailbox.
+    fn collect_worker_sessions(&mut self) {
+        let Node { context, sessions, mailbox, .. } = &mut self.node;
+        for _ in 0..context.urgent.len() {
+            let Some(slot) = context.urgent.pop() else { return };
+            let queue = if sessions.find_worker(slot).is_some() {
+                &mut mailbox.urgent_slots
+            } else {
+                &mut context.urgent
+            };
+            queue.push(slot);
+        }
     }
 
     /// Handles [`WorkerRequest::StageOutput`]. Waking the worker without progress would only repeat the request.

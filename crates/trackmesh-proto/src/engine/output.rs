@@ -19,7 +19,7 @@ impl<R: Role> Engine<R> {
         loop {
             let slot = self.node.context.urgent.pop()?;
             if self.node.sessions.find_worker(slot).is_some() {
-                self.wake_worker_session(slot);
+                self.node.mailbox.urgent_slots.push(slot);
             } else if let Some(session) =
                 self.node.sessions.get_mut(slot).filter(|session| !session.is_writable)
             {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 
+use super::shared_count::SharedCount;
 use crate::{Path, Prefix, Scope};
 
 #[derive(Debug, Default)]
@@ -18,7 +19,7 @@ pub(super) struct Demand {
 /// For each prefix, nested ones included: how many neighbours want it, plus one if any client does,
 /// and the `addition_count` at which it entered the demand.
 #[derive(Debug, Default)]
-pub(super) struct OriginDemand(BTreeMap<Prefix, (u32, u32)>);
+pub(super) struct OriginDemand(BTreeMap<Prefix, (SharedCount, u32)>);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Change {
@@ -76,6 +77,11 @@ impl Demand {
         });
     }
 
+    /// Like [`Self::apply_change`], unless `prefix` would enter or leave the demand. Returns whether it has applied it.
+    pub fn try_count_change(&self, scope: Scope, prefix: &Prefix, change: Change) -> bool {
+        self.get(scope).0.get(prefix).is_some_and(|(count, _)| count.try_apply_change(change))
+    }
+
     /// Changes the count of `prefix`. Returns whether it has entered or left the demand.
     pub fn apply_change(&mut self, scope: Scope, prefix: &Prefix, change: Change) -> bool {
         let counts = &mut self.by_scope.entry(scope).or_default().0;
@@ -83,10 +89,10 @@ impl Demand {
         match (counts.entry(prefix.clone()), change) {
             (entry, Change::Add) => {
                 self.addition_count = self.addition_count.wrapping_add(1);
-                entry.or_insert((0, self.addition_count)).0 += 1
+                entry.or_insert((SharedCount::default(), self.addition_count)).0.apply_change(change)
             }
-            (Entry::Occupied(entry), Change::Remove) if entry.get().0 == 1 => _ = entry.remove(),
-            (Entry::Occupied(entry), Change::Remove) => entry.into_mut().0 -= 1,
+            (Entry::Occupied(entry), Change::Remove) if entry.get().0.get() == 1 => _ = entry.remove(),
+            (Entry::Occupied(entry), Change::Remove) => entry.get().0.apply_change(change),
             (Entry::Vacant(_), Change::Remove) => unreachable!("the removed prefix {prefix} was added"),
         }
         let length = counts.len();

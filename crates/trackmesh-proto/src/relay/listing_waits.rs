@@ -42,6 +42,10 @@ impl ListingWaits {
         self.by_awaited_scope.insert((awaited_scope, key));
     }
 
+    pub fn contains(&self, key: &ListingKey) -> bool {
+        self.awaited_scopes.contains_key(key)
+    }
+
     pub fn remove(&mut self, key: &ListingKey) {
         if let Some((key, awaited_scope)) = self.awaited_scopes.remove_entry(key) {
             self.by_awaited_scope.remove(&(awaited_scope, key));

@@ -33,6 +33,7 @@ mod route_window;
 mod routing_events;
 mod scans;
 mod shared_claims;
+mod shared_count;
 mod snapshot;
 mod track_snapshot;
 mod upstream;

@@ -18,6 +18,7 @@ use self::queue::ChangeQueue;
 use super::demand::Change;
 use super::inbound_state::InboundState;
 use super::scans::Scan;
+use super::shared_count::SharedCount;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::routing::Router;
@@ -40,7 +41,7 @@ pub(super) struct ClientDemand {
 
 #[derive(Debug, Default)]
 struct ClientPrefix {
-    client_count: usize,
+    client_count: SharedCount,
     /// The remote origins whose claims overlap the prefix, sorted.
     scopes: SmallVec<[Scope; 2]>,
 }
@@ -89,6 +90,18 @@ impl ClientDemand {
     pub fn push_change(&mut self, inbound_state: &InboundState, slot: Slot, prefix: Prefix, change: Change) {
         let has_tracks = removes_tracks(inbound_state, &prefix, change);
         self.queues.entry(slot).or_default().push(prefix, change, has_tracks);
+    }
+
+    /// Applies `change` without the client's queue, if it changes only counts. Returns whether it has.
+    pub fn try_count_change(&self, slot: Slot, prefix: &Prefix, change: Change) -> bool {
+        let Some(queue) = self.queues.get(&slot).filter(|queue| queue.is_empty()) else { return false };
+        let may_gain_priority = change == Change::Add && queue.count_prefixes() < SLICE_LENGTH;
+        let is_counted = (!may_gain_priority || self.priority_prefixes.contains(prefix))
+            && self.prefixes.get(prefix).is_some_and(|entry| entry.client_count.try_apply_change(change));
+        if is_counted {
+            queue.count_change(change);
+        }
+        is_counted
     }
 
     pub fn has_changes(&self, slot: Slot) -> bool {
@@ -151,7 +164,7 @@ impl ClientDemand {
             if !context.budget.has_capacity() {
                 return Expansion::BudgetSpent;
             }
-            let client_count = self.prefixes.get(&prefix).map_or(0, |entry| entry.client_count);
+            let client_count = self.prefixes.get(&prefix).map_or(0, |entry| entry.client_count.get());
             let scopes = match (change, client_count) {
                 (Change::Add, 0) if !router.is_prefix_resolved(&prefix) => return Expansion::Unresolved,
                 (Change::Add, 0) => router
@@ -178,17 +191,15 @@ impl ClientDemand {
             scopes.iter().for_each(|scope| inbound_state.change_demand(context, *scope, &prefix, change));
             match (change, client_count) {
                 (Change::Add, 0) => {
-                    _ = self.prefixes.insert(prefix.clone(), ClientPrefix { client_count: 1, scopes })
+                    _ = self
+                        .prefixes
+                        .insert(prefix.clone(), ClientPrefix { client_count: SharedCount::new(1), scopes })
                 }
                 (Change::Remove, 1) => {
                     self.prefixes.remove(&prefix);
                     self.priority_prefixes.remove(&prefix);
                 }
-                _ => {
-                    let entry = self.prefixes.get_mut(&prefix).expect("a removed prefix was added");
-                    entry.client_count =
-                        if change == Change::Add { client_count + 1 } else { client_count - 1 };
-                }
+                _ => self.prefixes[&prefix].client_count.apply_change(change),
             }
             if change == Change::Add {
                 self.priority_prefixes

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::budget::SLICE_LENGTH;
 use crate::relay::demand::Change;
+use crate::relay::shared_count::SharedCount;
 use crate::{Prefix, Timestamp};
 
 /// A client that changes fewer than [`SLICE_LENGTH`] entries in this time never waits for an upstream.
@@ -18,7 +19,7 @@ pub(super) struct ChangeQueue {
     additions: BTreeMap<Prefix, u8>,
     removals: VecDeque<Prefix>,
     /// The client's prefixes after all these changes.
-    prefix_count: usize,
+    prefix_count: SharedCount,
     interval_end: Timestamp,
     /// The demand entries that the client has changed in the current interval.
     entry_count: usize,
@@ -30,7 +31,12 @@ impl ChangeQueue {
     }
 
     pub fn count_prefixes(&self) -> usize {
-        self.prefix_count
+        self.prefix_count.get()
+    }
+
+    /// Follows a change that has bypassed the queue.
+    pub fn count_change(&self, change: Change) {
+        self.prefix_count.apply_change(change);
     }
 
     /// Lists prefixes that contain the queued additions: those themselves, unless they are many.
@@ -47,7 +53,7 @@ impl ChangeQueue {
     /// A removal cancels a queued addition. An addition cancels nothing, because it has a new listing.
     /// The removal of a prefix that `has_tracks` precedes the others, because it stops records (P3).
     pub fn push(&mut self, prefix: Prefix, change: Change, has_tracks: bool) {
-        self.prefix_count = if change == Change::Add { self.prefix_count + 1 } else { self.prefix_count - 1 };
+        self.count_change(change);
         if change == Change::Add {
             *self.additions.entry(prefix).or_default() += 1;
         } else if !self.remove_addition(&prefix) {

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::relay::inbound_state::InboundState;
 use crate::relay::listing_waits::ListingKey;
 use crate::relay::route_window::RouteWindow;
-use crate::responder::{MissingRecords, ResponderEvent, RouteChanges};
+use crate::responder::{MissingRecords, Responder, ResponderEvent, RouteChanges};
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::store::TrackId;
@@ -159,6 +159,28 @@ impl FanOutShard {
     #[inline]
     pub fn pop_request(&mut self) -> Option<CoreRequest> {
         self.requests.pop_front().map(|(_, request)| request)
+    }
+
+    /// Replaces the requests from index `start`, which are all of the session in `slot`, by the results of `handle`.
+    /// It stops once the session has an unhandled request, which no other may overtake.
+    #[inline]
+    pub fn handle_new_requests(
+        &mut self,
+        slot: Slot,
+        start: usize,
+        mut handle: impl FnMut(&mut Responder, CoreRequest) -> Option<CoreRequest>,
+    ) {
+        if self.requests.len() == start || self.requests.range(..start).rev().any(|(other, _)| *other == slot)
+        {
+            return;
+        }
+        let mut new_requests = self.requests.split_off(start);
+        while let Some((_, request)) = new_requests.pop_front() {
+            if let Some(request) = handle(&mut self[slot], request) {
+                self.push_request(slot, request);
+                return self.requests.append(&mut new_requests);
+            }
+        }
     }
 
     pub(super) fn iter_requesting_slots(&self) -> impl Iterator<Item = Slot> {

@@ -44,6 +44,10 @@ impl FanOut {
         self.workers[worker.index()] = Some(shard);
     }
 
+    pub fn are_workers_attached(&self) -> bool {
+        self.workers.iter().all(Option::is_some)
+    }
+
     pub fn detach_worker(&mut self, worker: WorkerId) -> Box<FanOutShard> {
         self.workers[worker.index()].take().expect(IS_ATTACHED)
     }

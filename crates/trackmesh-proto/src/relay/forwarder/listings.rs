@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::{Forwarder, ForwarderEvent};
 use crate::budget::Work;
 use crate::context::Context;
@@ -161,11 +163,26 @@ impl Forwarder {
         if key.slot != Slot::LOCAL && !self.fan_out[key.slot].has_listing(key.scope, &key.prefix) {
             return;
         }
+        match self.find_synced_scopes(context, &key).map(SmallVec::<[Scope; 2]>::from_slice) {
+            Err(awaited_scope) => self.listing_waits.insert(key, awaited_scope),
+            Ok(_) if key.slot == Slot::LOCAL => {
+                self.events.push_back(ForwarderEvent::WatchSynced(key.prefix))
+            }
+            Ok(scopes) => self.fan_out[key.slot].allow_synced(context, key.scope, key.prefix, &scopes),
+        }
+    }
+
+    /// Returns the scopes of a listing if it may finish. The error is a scope for which it must wait.
+    pub(super) fn find_synced_scopes<'a>(
+        &'a self,
+        context: &mut Context,
+        key: &'a ListingKey,
+    ) -> Result<&'a [Scope], Scope> {
         context.statistics.increment(Counter::ListingVisits);
         let client_demand =
             self.client_demands.get(&key.scope.get_class()).filter(|_| key.scope.get_origin().is_none());
-        let scopes = &[key.scope];
-        let scopes = client_demand.map_or(&scopes[..], |demand| demand.get_scopes(&key.prefix));
+        let scopes = std::slice::from_ref(&key.scope);
+        let scopes = client_demand.map_or(scopes, |demand| demand.get_scopes(&key.prefix));
         // Edits leave in ascending order of scope, so the last scope tends to answer last.
         let unsynced_scope = scopes.iter().copied().rfind(|scope| {
             context.budget.spend(Work::Visit, 1);
@@ -183,10 +200,6 @@ impl Forwarder {
             (key.scope.has_records() && key.prefix.contains(path))
                 .then(|| self.inbound_state.local_origin.into())
         });
-        match awaited_scope {
-            Some(scope) => self.listing_waits.insert(key, scope),
-            None if key.slot == Slot::LOCAL => self.events.push_back(ForwarderEvent::WatchSynced(key.prefix)),
-            None => self.fan_out[key.slot].allow_synced(context, key.scope, key.prefix, scopes),
-        }
+        awaited_scope.map_or(Ok(scopes), Err)
     }
 }

@@ -13,6 +13,7 @@ mod listings;
 mod overdue;
 mod publishers;
 mod refusals;
+mod shared_interest;
 mod shares;
 mod timeouts;
 mod upstream;

@@ -73,8 +73,10 @@ impl RelayCore {
 
     /// Returns its sessions to `worker`, with the commands that the section has produced.
     pub fn detach_worker(&mut self, worker: &mut RelayWorker) {
+        if self.0.role.forwarder.get_fan_out().are_workers_attached() {
+            self.0.wake_worker_sessions();
+        }
         let (node, worker_node) = (&mut self.0.node, &mut worker.engine.as_mut().expect(IS_NOT_RUNNING).node);
-        debug_assert!(node.context.urgent.is_empty(), "`poll_writable` has been drained");
         worker.shard = Some(self.0.role.forwarder.get_fan_out_mut().detach_worker(worker.id));
         worker.commands.append(&mut node.mailbox.commands[worker.id.index()]);
         node.sessions.swap_worker_sessions(worker.id, &mut worker_node.sessions);

@@ -16,8 +16,8 @@ use crate::{Timestamp, WorkerId};
 /// at once. Every use of the core itself needs an exclusive section, which has these steps:
 ///
 /// 1. [`RelayCore::attach_worker`] for every worker, and then [`RelayCore::handle_worker_requests`].
-/// 2. Any calls of the core, for any session. [`crate::Endpoint::poll_writable`] must be drained after the last.
-/// 3. [`RelayCore::detach_worker`] for every worker.
+/// 2. Any calls of the core, for any session.
+/// 3. [`RelayCore::detach_worker`] for every worker. The first may make the core's timeout due.
 ///
 /// Only a session's worker returns its output, and only the core emits its events. Either takes its input.
 pub struct RelayWorker {

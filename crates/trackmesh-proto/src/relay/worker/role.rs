@@ -37,6 +37,12 @@ impl<'a> WorkerRole<'a> {
     pub fn read_feed(&mut self, context: &mut Context) {
         self.shard.read_feed(context, &self.inbound_state.feed);
     }
+
+    fn handle_new_requests(&mut self, context: &mut Context, slot: Slot, start: usize) {
+        self.shard.handle_new_requests(slot, start, |responder, request| {
+            self.relay.forwarder.handle_shared_request(context, responder, request)
+        });
+    }
 }
 
 impl Role for WorkerRole<'_> {
@@ -87,7 +93,10 @@ impl Role for WorkerRole<'_> {
     }
 
     fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
-        self.shard.resume_input(context, self.inbound_state, slot)
+        let start = self.shard.count_requests();
+        self.shard.resume_input(context, self.inbound_state, slot)?;
+        self.handle_new_requests(context, slot, start);
+        Ok(())
     }
 
     fn handle_chunk(&mut self, _: &mut Context, _: Slot, _: &Chunk<'_>, _: usize) -> Result<(), CloseReason> {
@@ -103,7 +112,10 @@ impl Role for WorkerRole<'_> {
         if matches!(message, TrackMessage::Resume(_)) && !self.relay.load_admission.is_admitted(slot) {
             self.requests.push(WorkerRequest::MarkResuming(slot));
         }
-        self.shard.handle_message(context, self.inbound_state, slot, message)
+        let start = self.shard.count_requests();
+        self.shard.handle_message(context, self.inbound_state, slot, message)?;
+        self.handle_new_requests(context, slot, start);
+        Ok(())
     }
 
     fn handle_session_message(
