@@ -16,7 +16,7 @@ use trackmesh_proto::{CacheShortfall, Path, Prefix, RelayCore, SessionListing, T
 
 use crate::links::{LinkMonitor, LinkStatus};
 use crate::slices::process_slices;
-use crate::{Relay, listing, metrics, page, trace};
+use crate::{Relay, joins, listing, metrics, page, trace};
 
 /// The number of tracks or listing entries in an answer, unless the request sets `limit`.
 const DEFAULT_LIMIT: usize = 1_000;
@@ -119,6 +119,7 @@ pub(crate) fn build_router() -> Router<Arc<dyn Relay>> {
         .route("/v1/sessions", get(list_sessions))
         .route("/v1/links", get(list_links))
         .route("/v1/trace", get(trace::get_trace))
+        .route("/v1/joins", get(joins::list_joins))
         .route("/v1/last-record", get(get_last_record))
         .route("/v1/tracks", get(list_tracks))
         .route("/v1/origins", get(list_origins))
@@ -243,7 +244,7 @@ fn deserialize_optional_path<'de, D: Deserializer<'de>>(deserializer: D) -> Resu
     deserialize_prefix(deserializer).map(Some)
 }
 
-fn deserialize_prefix<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Prefix, D::Error> {
+pub(crate) fn deserialize_prefix<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Prefix, D::Error> {
     String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
 }
 

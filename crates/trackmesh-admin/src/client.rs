@@ -14,6 +14,7 @@ use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use trackmesh::TlsConfig;
+use trackmesh_proto::join_timing::JoinHop;
 use trackmesh_proto::status::{OriginStatus, SessionStatus, TrackStatus};
 use trackmesh_proto::{Path, Prefix};
 use trackmesh_transport::{AddressError, dial_plaintext, dial_tls, validate_address};
@@ -116,6 +117,22 @@ impl AdminClient {
         path: &Path,
     ) -> Result<Vec<SessionStatus>, AdminError> {
         self.get_json(address, &format!("/v1/sessions?{}", encode_path("path", path))).await
+    }
+
+    /// Returns the sessions with other relays.
+    pub(crate) async fn list_neighbours(
+        &self,
+        address: &AdminAddress,
+    ) -> Result<Vec<SessionStatus>, AdminError> {
+        self.get_json(address, "/v1/sessions?relays_only=true").await
+    }
+
+    pub async fn list_joins(
+        &self,
+        address: &AdminAddress,
+        prefix: &Prefix,
+    ) -> Result<Vec<JoinHop>, AdminError> {
+        self.get_json(address, &format!("/v1/joins?{}", encode_path("prefix", prefix))).await
     }
 
     pub async fn list_links(&self, address: &AdminAddress) -> Result<Vec<LinkStatus>, AdminError> {

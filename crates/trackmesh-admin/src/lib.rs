@@ -8,6 +8,7 @@ mod authentication;
 pub mod client;
 mod crawl;
 pub mod http;
+pub mod joins;
 pub mod links;
 mod listing;
 pub mod metrics;

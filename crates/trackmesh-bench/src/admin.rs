@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
+use axum::body::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
 use trackmesh_admin::client::{AdminAddress, AdminClient};
 use trackmesh_checker::{Checker, Endpoint, MeshChecker, PartialReport, Sample};
+use trackmesh_proto::join_timing::JoinHop;
 
 use crate::clock::TraceClock;
 use crate::fleet::ProcessUsage;
+use crate::observations::RelayHops;
 use crate::shard::Shard;
 
 /// Bounds the descriptors that one round of requests uses.
@@ -21,6 +24,8 @@ const MAX_CONCURRENT_REQUESTS: usize = 128;
 pub(crate) struct Sampler {
     addresses: Arc<[AdminAddress]>,
     mesh: Arc<Mutex<MeshChecker>>,
+    /// The relay and the body of each answer to `GET /v1/joins`. Parsing them would delay the replay.
+    join_bodies: Arc<Mutex<Vec<(usize, Bytes)>>>,
     checker: Checker,
     clock: TraceClock,
 }
@@ -45,7 +50,7 @@ impl Sampler {
     pub fn new(shard: &Shard, clock: TraceClock) -> Self {
         let addresses = shard.locations.iter().map(|location| location.admin_address.into()).collect();
         let mesh = Arc::new(Mutex::new(MeshChecker::new(&shard.checker)));
-        Self { addresses, mesh, checker: shard.checker.clone(), clock }
+        Self { addresses, mesh, join_bodies: Arc::default(), checker: shard.checker.clone(), clock }
     }
 
     /// Takes each of `samples` at its time. A paused relay delays no other relay's sample.
@@ -70,6 +75,21 @@ impl Sampler {
         self.lock_mesh().is_agreed()
     }
 
+    pub fn take_join_hops(&self) -> Result<RelayHops> {
+        let (mut relay_hops, start_us) = (RelayHops::new(), self.clock.compute_unix_start());
+        for (relay, body) in self.lock_join_bodies().drain(..) {
+            let mut hops: Vec<JoinHop> =
+                serde_json::from_slice(&body).context("/v1/joins has an invalid body")?;
+            hops.iter_mut().for_each(|hop| hop.shift_times(-start_us));
+            // A hop that was open at an earlier request has since got its end.
+            let earlier_hops = relay_hops.entry(relay).or_default();
+            let keys = BTreeSet::from_iter(hops.iter().map(|hop| (hop.edit_id, &hop.peer, &hop.prefix)));
+            earlier_hops.retain(|hop| !keys.contains(&(hop.edit_id, &hop.peer, &hop.prefix)));
+            earlier_hops.append(&mut hops);
+        }
+        Ok(relay_hops)
+    }
+
     pub fn finish(self, usages: Vec<ProcessUsage>) -> PartialReport {
         let mut mesh = std::mem::replace(&mut *self.lock_mesh(), MeshChecker::new(&self.checker));
         for usage in usages {
@@ -88,6 +108,7 @@ impl Sampler {
             Endpoint::Sessions if is_playing => "/v1/sessions?relays_only=true",
             Endpoint::Sessions => "/v1/sessions",
             Endpoint::Metrics => "/metrics",
+            Endpoint::Joins => "/v1/joins",
         };
         let Ok(body) = AdminClient::default().get_body(address, target).await else { return Ok(()) };
         let now = self.clock.now();
@@ -97,8 +118,16 @@ impl Sampler {
             }
             Endpoint::Sessions => self.lock_mesh().record_sessions(relay, now, &body),
             Endpoint::Metrics => self.lock_mesh().record_metrics(relay, now, str::from_utf8(&body)?),
+            Endpoint::Joins => {
+                self.lock_join_bodies().push((relay, body));
+                Ok(())
+            }
         };
         result.with_context(|| format!("{address}{target} has an invalid body"))
+    }
+
+    fn lock_join_bodies(&self) -> MutexGuard<'_, Vec<(usize, Bytes)>> {
+        self.join_bodies.lock().expect("no update of the bodies panics")
     }
 
     fn lock_mesh(&self) -> MutexGuard<'_, MeshChecker> {

@@ -1,6 +1,6 @@
 //! Trace time on the monotonic clock.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use trackmesh_trace::Micros;
 
@@ -23,6 +23,11 @@ impl TraceClock {
     #[inline]
     pub fn now(self) -> Micros {
         self.zero.elapsed().as_micros() as Micros
+    }
+
+    /// Returns the Unix time of trace time 0 in microseconds, by this host's wall clock.
+    pub fn compute_unix_start(self) -> i64 {
+        (UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros - self.now()) as i64
     }
 
     pub fn to_instant(self, time: Micros) -> Instant {

@@ -14,6 +14,7 @@ mod fleet;
 pub mod hosts;
 mod local;
 mod network;
+mod observations;
 mod placement;
 mod pool;
 mod process;

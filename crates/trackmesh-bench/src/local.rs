@@ -18,11 +18,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, Lines};
 use tokio::process::ChildStdout;
-use trackmesh_checker::{Checker, PartialReport, Report};
+use trackmesh_checker::{Checker, Report};
 use trackmesh_trace::Trace;
 
 use crate::credentials::Credentials;
 use crate::network::{PortReservation, RelayLocation, list_link_conditions};
+use crate::observations::Observations;
 use crate::placement::place_on_local_shards;
 use crate::process::{
     ChildProcess, WorkDirectory, create_bound_command, raise_descriptor_limit, run_until_signal,
@@ -65,11 +66,11 @@ pub fn replay_locally(
     let locations = port.locate_relays(&place_on_local_shards(&descriptor_counts, shard_count));
     let trace = Arc::new(trace);
     if shard_count > 1 {
-        let report = run_until_signal(run_shard_processes(&trace, locations, options, shard_count))?;
-        return Ok(Checker::new(trace).build_report(report));
+        let observations = run_until_signal(run_shard_processes(&trace, locations, options, shard_count))?;
+        return Ok(observations.build_report(&trace, &Checker::new(trace.clone())));
     }
     let shard = Shard::new(0, trace, locations, Credentials::generate()?, options);
-    Ok(shard.checker.build_report(run_until_signal(shard.run(choose_start_time(), None))?))
+    Ok(run_until_signal(shard.run(choose_start_time(), None))?.build_report(&shard.trace, &shard.checker))
 }
 
 /// Runs one shard process of [`replay_locally`]. The executable calls it for `bench shard`.
@@ -111,7 +112,7 @@ async fn run_shard_processes(
     locations: Vec<RelayLocation>,
     options: ReplayOptions,
     shard_count: usize,
-) -> Result<PartialReport> {
+) -> Result<Observations> {
     let directory = WorkDirectory::create()?;
     Credentials::generate()?.write_directory(directory.path())?;
     let mut trace_file = BufWriter::new(File::create(directory.path().join(TRACE_FILE_NAME))?);
@@ -128,11 +129,11 @@ async fn run_shard_processes(
     try_join_all(shards.iter_mut().map(ShardProcess::receive_message::<()>)).await?;
     let start_time = choose_start_time().await?;
     shards.iter().try_for_each(|shard| shard.send_message(&start_time))?;
-    let mut report = PartialReport::default();
-    for shard_report in try_join_all(shards.iter_mut().map(ShardProcess::receive_message)).await? {
-        report.merge(shard_report);
+    let mut observations = Observations::default();
+    for shard_observations in try_join_all(shards.iter_mut().map(ShardProcess::receive_message)).await? {
+        observations.merge(shard_observations);
     }
-    Ok(report)
+    Ok(observations)
 }
 
 impl ShardProcess {

@@ -24,6 +24,7 @@ use crate::clock::TraceClock;
 use crate::credentials::Credentials;
 use crate::fleet::Fleet;
 use crate::network::{RelayLocation, start_proxies};
+use crate::observations::Observations;
 use crate::pool::RuntimePool;
 use crate::progress::Progress;
 use crate::usage::UsageSampler;
@@ -129,7 +130,7 @@ impl Shard {
         &self,
         start_time: impl Future<Output = Result<SystemTime>>,
         injections: Option<mpsc::Receiver<Injection>>,
-    ) -> Result<PartialReport> {
+    ) -> Result<Observations> {
         let child_exits = signal(SignalKind::child())?;
         let mut proxy_pool = RuntimePool::new("proxy", self.thread_count);
         let mut fleet = Fleet::start(self, start_proxies(self, &mut proxy_pool)?).await?;
@@ -281,7 +282,7 @@ impl Playback<'_> {
         Ok(())
     }
 
-    async fn finish(mut self) -> Result<PartialReport> {
+    async fn finish(mut self) -> Result<Observations> {
         let checker = &self.shard.checker;
         self.sampler.sample_relays(&self.fleet.list_running_relays(), Endpoint::Metrics).await?;
         let usages = self.fleet.take_usages()?;
@@ -290,12 +291,13 @@ impl Playback<'_> {
                 checker.get_rest_time() + checker.get_agreement_timeout() + checker.get_drain_timeout();
             self.supervise_until(drain_deadline + SHARDED_SHUTDOWN_DELAY).await?;
         }
+        let relay_hops = self.sampler.take_join_hops()?;
         self.report.merge(self.sampler.finish(usages));
         self.report.merge(self.clients.finish().await?);
         self.report.merge(std::mem::take(&mut self.shard.progress.lock_state().report));
         self.fleet.crashes.drain(..).for_each(|crash| self.report.record_relay_crash(crash));
         self.report.record_host_usage(self.shard.host, self.usage_sampler.finish());
-        Ok(self.report)
+        Ok(Observations::new(self.shard, self.report, relay_hops))
     }
 
     /// Waits until `time`, while it handles the exits of relays.

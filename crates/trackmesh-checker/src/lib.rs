@@ -25,9 +25,9 @@ pub use mesh::{
     AdminError, Endpoint, InterestMoves, LinkInterval, MeshChecker, MonitoredLink, RestartSummary, Sample,
 };
 pub use report::{
-    BackupTimes, BlackScreen, FaultSummary, HostLoad, HostSecond, JoinWaits, PartialReport, Phase, PhaseKind,
-    ProcessLoad, ProcessRole, RelayCrash, RelayUsage, Report, RoleSummary, SecondSummary, SlowHost, SlowJoin,
-    SlowJoins, Spread, ViolationSummary,
+    BackupTimes, BlackScreen, FaultSummary, HopLoad, HopWait, HostLoad, HostSecond, JoinWaits, PartialReport,
+    Phase, PhaseKind, ProcessLoad, ProcessRole, RelayCrash, RelayUsage, RelayWaits, Report, RoleSummary,
+    SampledJoin, SecondSummary, SlowHost, SlowJoin, SlowJoins, Spread, StageWaits, ViolationSummary,
 };
 pub use subscriber::{DeliveryRecorder, OpenWaits, SubscriberChecker};
 pub use violation::{Promise, ViolationKind};

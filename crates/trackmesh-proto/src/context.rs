@@ -7,6 +7,7 @@ use std::time::Duration;
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
 use crate::flush::FlushQueue;
+use crate::join_timing::JoinLog;
 use crate::local_health::LocalHealth;
 use crate::outbox::Outbox;
 use crate::reaction_budget::ReactionBudget;
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub budget: WorkBudget,
     pub local_health: LocalHealth,
     pub reactions: ReactionBudget,
+    pub joins: JoinLog,
     /// When the driver last ended a pause of its input, or [`Timestamp::MAX`] during one.
     pub input_resumed_at: Timestamp,
     /// Large collections that are being dropped.
@@ -50,6 +52,7 @@ impl Context {
             budget,
             local_health,
             reactions: ReactionBudget::default(),
+            joins: JoinLog::default(),
             input_resumed_at: Timestamp::ZERO,
             garbage,
             urgent,

@@ -21,6 +21,7 @@ mod flush;
 mod handoff;
 mod ids;
 mod interest;
+pub mod join_timing;
 pub mod limits;
 mod local_health;
 mod node;

@@ -104,7 +104,7 @@ async fn play_match_night(
     let (mut playback, mut is_stopped) = (pin!(shard.run(choose_start_time(), Some(injections))), false);
     loop {
         tokio::select! {
-            observations = &mut playback => return Ok((shard.checker.build_report(observations?), is_stopped)),
+            observations = &mut playback => return Ok((observations?.build_report(&shard.trace, &shard.checker), is_stopped)),
             error = signals.wait_for_signal() => {
                 if !may_end_early || is_stopped || replay.progress.lock_state().clock.is_none() {
                     return Err(error);

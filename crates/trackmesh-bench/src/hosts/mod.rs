@@ -18,6 +18,7 @@ use trackmesh_trace::{Fault, Trace};
 
 pub use crate::credentials::Credentials;
 use crate::network::to_listen_address;
+use crate::observations::{Observations, RelayHops};
 use crate::process::run_until_signal;
 use crate::shard::{ReplayOptions, Shard, count_subscriber_threads};
 
@@ -53,6 +54,7 @@ pub struct HostReport {
     /// How far the host's clock was ahead of the first host's; `None` if that host did not answer.
     clock_offset_micros: Option<i64>,
     observations: PartialReport,
+    relay_hops: RelayHops,
 }
 
 impl HostReport {
@@ -93,7 +95,7 @@ impl Deployment {
         shard.subscriber_thread_count = count_subscriber_threads(shard.count_subscribers());
         self.declare_outages(&shard.checker);
         let mut clock_offset_micros = None;
-        let observations = run_until_signal(async {
+        let Observations { report: observations, relay_hops } = run_until_signal(async {
             if index == 0 {
                 let socket = UdpSocket::bind(to_listen_address(reference_address)).await;
                 let socket = socket.with_context(|| format!("cannot bind UDP port {base_port}"))?;
@@ -109,7 +111,14 @@ impl Deployment {
             shard.run(local_start_time, None).await
         })?;
         let fingerprint = self.compute_fingerprint();
-        Ok(HostReport { host_index: index, fingerprint, start_time, clock_offset_micros, observations })
+        Ok(HostReport {
+            host_index: index,
+            fingerprint,
+            start_time,
+            clock_offset_micros,
+            observations,
+            relay_hops,
+        })
     }
 
     /// Combines the reports of one run. Only a host that lost power may lack one.
@@ -117,7 +126,7 @@ impl Deployment {
         let fingerprint = self.compute_fingerprint();
         let start_time = reports.first().map(|report| report.start_time);
         let mut has_report = vec![false; self.hosts.list_names().len()];
-        let mut observations = PartialReport::default();
+        let mut observations = Observations::default();
         for report in reports {
             let index = report.host_index;
             ensure!(report.fingerprint == fingerprint, "host {index} ran another trace or host list");
@@ -127,7 +136,7 @@ impl Deployment {
             if report.clock_offset_micros.is_none() {
                 tracing::warn!("host {index} ran on its own clock, because the first host did not answer");
             }
-            observations.merge(report.observations);
+            observations.merge(Observations { report: report.observations, relay_hops: report.relay_hops });
         }
         let has_lost_power = |host| self.power_losses.iter().any(|outage| outage.has_host(host));
         let missing_hosts =
@@ -138,7 +147,7 @@ impl Deployment {
         );
         let checker = Checker::new(self.trace.clone());
         self.declare_outages(&checker);
-        Ok(checker.build_report(observations))
+        Ok(observations.build_report(&self.trace, &checker))
     }
 
     fn declare_outages(&self, checker: &Checker) {

@@ -17,6 +17,8 @@ const RESTART_SAMPLE_INTERVAL: Micros = 250 * MILLISECOND;
 const MAX_SAMPLED_RESTARTS: usize = 3;
 /// A process's counters are read this long before it is stopped.
 const EXIT_SAMPLE_LEAD: Micros = 100 * MILLISECOND;
+/// A relay remembers its joins for 45 s.
+const JOIN_SAMPLE_INTERVAL: Micros = 42 * SECOND;
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Endpoint {
@@ -24,6 +26,8 @@ pub enum Endpoint {
     Sessions,
     /// `GET /metrics`, for [`crate::MeshChecker::record_metrics`].
     Metrics,
+    /// `GET /v1/joins`, for [`Checker::build_timed_report`].
+    Joins,
 }
 
 /// One request to a relay's admin API.
@@ -98,6 +102,25 @@ impl Checker {
                     endpoint: Endpoint::Metrics,
                 });
             }
+        }
+        for (at, fault) in &outages.faults {
+            if let Fault::Kill { relay } | Fault::Drain { relay } = *fault {
+                samples.push(Sample {
+                    at: at.saturating_sub(EXIT_SAMPLE_LEAD),
+                    relay,
+                    endpoint: Endpoint::Joins,
+                });
+            }
+        }
+        let last_read_time = oracle.get_end_time() + SECOND;
+        for at in (0..last_read_time.div_ceil(JOIN_SAMPLE_INTERVAL))
+            .map(|index| last_read_time - index * JOIN_SAMPLE_INTERVAL)
+        {
+            samples.extend((0..trace.relays.len()).map(|relay| Sample {
+                at,
+                relay,
+                endpoint: Endpoint::Joins,
+            }));
         }
         samples.sort_unstable();
         samples.dedup();

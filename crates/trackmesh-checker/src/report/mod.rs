@@ -1,5 +1,6 @@
 //! The replay report. `docs/replay.md` describes each field.
 
+mod join_waits;
 mod partial;
 mod phase_tables;
 mod phases;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 use trackmesh_trace::{Fault, Micros, SECOND, to_milliseconds};
 
+pub use self::join_waits::{HopLoad, HopWait, RelayWaits, SampledJoin, StageWaits};
 pub use self::partial::{PartialReport, SecondSummary};
 pub use self::phases::{Phase, PhaseKind, ProcessRole, RoleSummary, SlowHost, Spread};
 use self::phases::{list_slowest_hosts, summarize_phases};
@@ -138,7 +140,16 @@ pub struct FaultSummary {
 
 impl Checker {
     /// Runs the checks that span hosts on the merged results of a whole replay.
-    pub fn build_report(&self, mut partial: PartialReport) -> Report {
+    pub fn build_report(&self, partial: PartialReport) -> Report {
+        self.build_timed_report(partial, |_| Vec::new())
+    }
+
+    /// Like [`Self::build_report`]. `divide_join` returns the stages of a join, from the relays' own timing.
+    pub fn build_timed_report(
+        &self,
+        mut partial: PartialReport,
+        divide_join: impl Fn(&SampledJoin) -> Vec<HopWait>,
+    ) -> Report {
         let (oracle, trace) = (&*self.0, &*self.0.trace);
         partial.violations.remove_excused(|shortfall| oracle.is_excused(shortfall));
         partial.link_states.check_agreement(oracle, &mut partial.violations);
@@ -180,7 +191,7 @@ impl Checker {
             longest_stall_ms: interruption_ms.max.max(black_screen_ms.all.max).max(delivery_ms.max),
             invalid_edit_count: partial.invalid_edit_count,
             black_screen_ms,
-            slow_joins: partial.join_breakdown.summarize(trace),
+            slow_joins: partial.join_breakdown.summarize(trace, divide_join),
             marker_ms: partial.marker_times.summarize(),
             stop_ms: partial.stop_times.summarize(),
             delivery_ms,

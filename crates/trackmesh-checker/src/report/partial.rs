@@ -11,7 +11,7 @@ use super::usage::{HostUsage, RelayCrash};
 use crate::histogram::Histogram;
 use crate::mesh::{Counters, Duplicates, LinkStates, MoveSeries, OriginChange};
 use crate::violation::Violations;
-use crate::{Distribution, MonitoredLink, OpenWaits, RelayUsage};
+use crate::{Distribution, MonitoredLink, OpenWaits, RelayUsage, SampledJoin};
 
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub(crate) struct SecondTotals {
@@ -150,6 +150,11 @@ impl PartialReport {
     /// Returns the number of violations so far, without those that only the full report can find.
     pub fn count_violations(&self) -> u64 {
         self.violations.totals.values().map(|total| total.count).sum()
+    }
+
+    /// Iterates over the joins that [`crate::Checker::build_timed_report`] may divide.
+    pub fn iter_sampled_joins(&self) -> impl Iterator<Item = SampledJoin> {
+        self.join_breakdown.iter_samples()
     }
 
     /// Returns the seconds that have a join or a delivery, in ascending order.

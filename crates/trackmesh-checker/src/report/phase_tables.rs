@@ -2,8 +2,11 @@
 
 use std::fmt;
 
-use super::Report;
 use super::phases::{Phase, Spread};
+use super::{RelayWaits, Report, SlowJoins, StageWaits};
+
+/// A shorter stage would be printed as 0.0.
+const MIN_STAGE_MS: f64 = 0.05;
 
 /// A column's heading, and the cell of each row.
 type Column = (String, Vec<String>);
@@ -93,6 +96,39 @@ pub(super) fn write_phase_tables(formatter: &mut fmt::Formatter<'_>, report: &Re
         write_table(formatter, &columns)?;
     }
     Ok(())
+}
+
+/// Writes nothing unless the relays have timed their joins.
+pub(super) fn write_join_tables(formatter: &mut fmt::Formatter<'_>, joins: &SlowJoins) -> fmt::Result {
+    if joins.stages.is_empty() {
+        return Ok(());
+    }
+    writeln!(
+        formatter,
+        "where the mean join of the slowest 1% waited, and how long at busy and at starved relays"
+    )?;
+    let stages = Vec::from_iter(joins.stages.iter().filter(|stage| stage.mean_ms >= MIN_STAGE_MS));
+    let build_column = |heading: &str, format_cell: fn(&StageWaits) -> String| -> Column {
+        (heading.into(), stages.iter().copied().map(format_cell).collect())
+    };
+    let columns = [
+        build_column("stage", |stage| stage.stage.into()),
+        build_column("at", |stage| stage.role.map_or("-".into(), |role| role.to_string())),
+        build_column("ms", |stage| format!("{:.1}", stage.mean_ms)),
+        build_column("busy", |stage| format!("{:.1}", stage.busy_ms)),
+        build_column("starved", |stage| format!("{:.1}", stage.starved_ms)),
+    ];
+    write_table(formatter, &columns)?;
+    let build_column = |heading: &str, format_cell: fn(&RelayWaits) -> String| -> Column {
+        (heading.into(), joins.relays.iter().map(format_cell).collect())
+    };
+    let columns = [
+        build_column("relay", |relay| relay.relay.clone()),
+        build_column("ms", |relay| format!("{:.1}", relay.mean_ms)),
+        build_column("run %", |relay| format!("{:.0}", relay.run_percent)),
+        build_column("wait %", |relay| format!("{:.0}", relay.wait_percent)),
+    ];
+    write_table(formatter, &columns)
 }
 
 /// Aligns the first column to the left and the others to the right. An empty line follows.

@@ -38,7 +38,7 @@ pub enum PhaseKind {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum ProcessRole {
-    /// A relay that has clients or a transit cost.
+    /// A relay with a transit cost or, if none has one, with clients.
     Edge,
     /// A neighbour of an edge.
     Hub,
@@ -212,11 +212,14 @@ fn merge_join_times(partial: &PartialReport, seconds: Range<i64>) -> Histogram {
     times
 }
 
-fn list_roles(trace: &Trace) -> Vec<ProcessRole> {
+pub(super) fn list_roles(trace: &Trace) -> Vec<ProcessRole> {
     let get_role = |transit_cost| if transit_cost > 0 { ProcessRole::Edge } else { ProcessRole::Core };
     let mut roles = Vec::from_iter(trace.relays.iter().map(|relay| get_role(relay.transit_cost)));
-    for &relay in trace.publishers.iter().chain(&trace.subscribers).flat_map(|client| &client.relays) {
-        roles[relay] = ProcessRole::Edge;
+    // A hub may be an origin, so clients make a relay an edge only in a trace that has no transit costs.
+    if !roles.contains(&ProcessRole::Edge) {
+        for &relay in trace.publishers.iter().chain(&trace.subscribers).flat_map(|client| &client.relays) {
+            roles[relay] = ProcessRole::Edge;
+        }
     }
     for (relay, neighbour) in trace.links.iter().flat_map(|link| [(link.from, link.to), (link.to, link.from)])
     {

@@ -1,15 +1,19 @@
 //! What the slowest joins waited for, as their subscribers saw it.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_trace::{Micros, Trace, to_milliseconds};
 
+use super::join_waits::{HopWait, RelayWaits, SampledJoin, StageWaits, WaitTotals};
 use crate::histogram::find_bucket;
 
 const MAX_EXAMPLE_COUNT: usize = 5;
 /// Joins whose times differ by less than about 19% share their sums.
 const BUCKET_SHIFT: u32 = 3;
+/// The joins of each bucket that are followed hop by hop.
+const MAX_SAMPLE_COUNT: usize = 128;
 
 /// The consecutive waits of one join, or their sums.
 #[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
@@ -53,6 +57,40 @@ pub(crate) struct JoinSample {
     pub stages: JoinStages,
 }
 
+impl JoinSample {
+    /// Orders the joins at random, and alike on every host.
+    fn compute_hash(&self) -> u64 {
+        rustc_hash::FxBuildHasher.hash_one((self.requested_at, self.subscriber, self.publication))
+    }
+
+    fn to_sampled_join(self) -> SampledJoin {
+        SampledJoin {
+            subscriber: self.subscriber,
+            publication: self.publication,
+            times: self.requested_at..self.requested_at + self.stages.marker + self.stages.first_frame,
+            newest_group_wait: self.stages.newest_group,
+        }
+    }
+}
+
+/// The joins of about the same black-screen time.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+struct JoinBucket {
+    sums: JoinSums,
+    /// Those with the lowest hashes, in ascending order of them.
+    samples: Vec<JoinSample>,
+}
+
+impl JoinBucket {
+    fn add_sample(&mut self, sample: JoinSample) {
+        let hash = sample.compute_hash();
+        if self.samples.get(MAX_SAMPLE_COUNT - 1).is_none_or(|last| hash < last.compute_hash()) {
+            self.samples.truncate(MAX_SAMPLE_COUNT - 1);
+            self.samples.insert(self.samples.partition_point(|other| other.compute_hash() < hash), sample);
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
 struct JoinSums {
     join_count: u64,
@@ -71,7 +109,7 @@ impl JoinSums {
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub(crate) struct JoinBreakdown {
     /// In ascending order of black-screen time.
-    buckets: BTreeMap<u16, JoinSums>,
+    buckets: BTreeMap<u16, JoinBucket>,
     /// The joins that exceed their round trip by most, in descending order.
     examples: Vec<JoinSample>,
 }
@@ -94,6 +132,10 @@ pub struct SlowJoins {
     pub count: u64,
     pub cold_count: u64,
     pub mean: JoinWaits,
+    /// The mean join's time by the role of the relay and the stage, longest first. It is estimated from a sample.
+    pub stages: Vec<StageWaits>,
+    /// The relays that add most to the mean join.
+    pub relays: Vec<RelayWaits>,
     pub examples: Vec<SlowJoin>,
 }
 
@@ -107,20 +149,25 @@ pub struct SlowJoin {
     pub is_cached: bool,
     #[serde(flatten)]
     pub waits: JoinWaits,
+    /// Each stage of at least 1 ms, in order.
+    pub stages: Vec<String>,
 }
 
 impl JoinBreakdown {
     pub fn record_join(&mut self, sample: JoinSample) {
         let sums = JoinSums { join_count: 1, cold_count: (!sample.is_cached).into(), stages: sample.stages };
-        self.buckets.entry(find_bucket(sample.stages.get_total()) >> BUCKET_SHIFT).or_default().add(sums);
+        let bucket = self.buckets.entry(find_bucket(sample.stages.get_total()) >> BUCKET_SHIFT).or_default();
+        bucket.sums.add(sums);
+        bucket.add_sample(sample);
         self.add_example(sample);
     }
 
     pub fn merge(&mut self, other: Self) {
-        other
-            .buckets
-            .into_iter()
-            .for_each(|(bucket, sums)| self.buckets.entry(bucket).or_default().add(sums));
+        for (index, JoinBucket { sums, samples }) in other.buckets {
+            let bucket = self.buckets.entry(index).or_default();
+            bucket.sums.add(sums);
+            samples.into_iter().for_each(|sample| bucket.add_sample(sample));
+        }
         other.examples.into_iter().for_each(|sample| self.add_example(sample));
     }
 
@@ -135,12 +182,21 @@ impl JoinBreakdown {
         }
     }
 
-    pub fn summarize(&self, trace: &Trace) -> SlowJoins {
-        let (join_count, mut slowest) =
-            (self.buckets.values().map(|sums| sums.join_count).sum(), JoinSums::default());
-        for sums in self.buckets.values().rev() {
+    pub fn iter_samples(&self) -> impl Iterator<Item = SampledJoin> {
+        let samples = self.buckets.values().flat_map(|bucket| &bucket.samples).chain(&self.examples);
+        samples.map(|sample| sample.to_sampled_join())
+    }
+
+    pub fn summarize(&self, trace: &Trace, divide_join: impl Fn(&SampledJoin) -> Vec<HopWait>) -> SlowJoins {
+        let join_count = self.buckets.values().map(|bucket| bucket.sums.join_count).sum();
+        let (mut slowest, mut totals) = (JoinSums::default(), WaitTotals::new(trace));
+        for JoinBucket { sums, samples } in self.buckets.values().rev() {
             if 100 * slowest.join_count < join_count {
                 slowest.add(*sums);
+                let weight = sums.join_count as f64 / samples.len() as f64;
+                samples
+                    .iter()
+                    .for_each(|sample| totals.add_join(divide_join(&sample.to_sampled_join()), weight));
             }
         }
         let describe_join = |sample: &JoinSample| {
@@ -154,12 +210,18 @@ impl JoinBreakdown {
                 track: publication.track.to_string(),
                 is_cached: sample.is_cached,
                 waits: sample.stages.compute_means(1),
+                stages: divide_join(&sample.to_sampled_join())
+                    .iter()
+                    .filter_map(|wait| wait.describe(trace))
+                    .collect(),
             }
         };
         SlowJoins {
             count: slowest.join_count,
             cold_count: slowest.cold_count,
             mean: slowest.stages.compute_means(slowest.join_count),
+            stages: totals.list_stages(),
+            relays: totals.list_relays(),
             examples: self.examples.iter().map(describe_join).collect(),
         }
     }

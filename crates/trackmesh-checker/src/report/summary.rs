@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::phase_tables::write_phase_tables;
+use super::phase_tables::{write_join_tables, write_phase_tables};
 use super::{Report, SlowJoins};
 
 impl fmt::Display for Report {
@@ -15,6 +15,7 @@ impl fmt::Display for Report {
         let Self { relay_count, track_count, subscriber_count, black_screen_ms: joins, .. } = self;
         let Self { frames_published, frames_delivered, gap_count, busiest_relay, .. } = self;
         write_phase_tables(formatter, self)?;
+        write_join_tables(formatter, &self.slow_joins)?;
         write_row!("mesh", "{relay_count} relays, {track_count} tracks, {subscriber_count} subscribers");
         write_row!("frames", "{frames_published} published, {frames_delivered} delivered, {gap_count} gaps");
         write_row!(

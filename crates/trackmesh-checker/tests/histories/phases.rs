@@ -70,3 +70,17 @@ fn spreads_resources_over_hosts_and_sums_them_by_role() {
     );
     assert!(report.to_string().contains("4/8/9"), "{report}");
 }
+
+#[test]
+fn hub_with_a_publisher_is_no_edge() {
+    let checker = create_checker(&[
+        serde_json::json!({"type": "relay", "id": "edge", "transit_cost": 1000}),
+        serde_json::json!({"type": "publisher", "id": "backup", "relays": ["left"]}),
+    ]);
+    let relay = checker.0.relays.iter().position(|relay| relay.id == "left");
+    let load = HostLoad { duration: SECOND, ..HostLoad::default() };
+    let second = HostSecond { load, processes: vec![ProcessLoad { relay, ..ProcessLoad::default() }] };
+    let mut partial = PartialReport::default();
+    partial.record_host_usage(0, [(0, second)].into());
+    assert_eq!(Vec::from_iter(checker.1.build_report(partial).phases[0].roles.keys()), [&ProcessRole::Hub]);
+}

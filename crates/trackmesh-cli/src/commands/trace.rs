@@ -1,12 +1,15 @@
 //! `trackmesh trace`
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use trackmesh::Path;
+use trackmesh_admin::joins::{JoinTrace, TracedStage, trace_joins};
 use trackmesh_admin::trace::{DEFAULT_MAX_DELAY, Diagnosis, Hop, Source, trace_track};
 
 use crate::admin_args::AdminArgs;
 use crate::client_args::run_client;
 use crate::error::CliError;
-use crate::output::{format_optional, print_json, print_line, print_table};
+use crate::output::{escape_controls, format_optional, print_json, print_line, print_table};
 
 /// Follow a track from a relay to its publisher, or show where it stops and why
 ///
@@ -23,13 +26,21 @@ pub struct Args {
     #[arg(long, default_value_t = DEFAULT_MAX_DELAY.into(), value_name = "DURATION")]
     max_delay: humantime::Duration,
 
-    /// The whole path of one track
+    /// Instead, show what the slowest recent joins of the relay's clients have waited for, hop by hop
+    #[arg(long, value_name = "COUNT", num_args = 0..=1, require_equals = true, default_missing_value = "5", conflicts_with = "max_delay")]
+    slow_joins: Option<usize>,
+
+    /// The whole path of one track, or any prefix with --slow-joins
     path: Path,
 }
 
-pub fn run(Args { admin, max_delay, path }: Args) -> Result<(), CliError> {
+pub fn run(Args { admin, max_delay, slow_joins, path }: Args) -> Result<(), CliError> {
     let client = admin.build_client()?;
     run_client(async {
+        if let Some(max_count) = slow_joins {
+            let trace = trace_joins(&client, &admin.address, &path, max_count).await?;
+            return if admin.json { print_json(&trace) } else { print_joins(trace) };
+        }
         let trace = trace_track(&client, &admin.address, &path, max_delay.into()).await?;
         if admin.json {
             print_json(&trace)?;
@@ -48,6 +59,41 @@ pub fn run(Args { admin, max_delay, path }: Args) -> Result<(), CliError> {
             diagnosis => Err(anyhow::anyhow!("{path}: {diagnosis}").into()),
         }
     })
+}
+
+fn print_joins(JoinTrace { joins, errors }: JoinTrace) -> Result<(), CliError> {
+    if joins.is_empty() {
+        return print_line("the relay remembers no join of a client within this prefix");
+    }
+    for join in joins {
+        print_line(format_args!(
+            "{} {} added {}: {} {:.1} ms",
+            humantime::format_rfc3339_millis(
+                UNIX_EPOCH + Duration::from_micros(join.start_us.unsigned_abs())
+            ),
+            escape_controls(join.client),
+            join.prefix,
+            if join.is_synced { "synced after" } else { "not synced after" },
+            join.duration_us as f64 / 1e3
+        ))?;
+        print_table(
+            ["RELAY", "STAGE", "TIME", "THREAD", "RUN", "WAIT"],
+            join.stages.into_iter().map(format_stage),
+        )?;
+        print_line("")?;
+    }
+    errors.into_iter().try_for_each(|(relay, error)| print_line(format_args!("{relay} is untimed: {error}")))
+}
+
+fn format_stage(TracedStage { kind, relay, duration_us, load }: TracedStage) -> [String; 6] {
+    [
+        relay,
+        kind.into(),
+        format!("{:.1} ms", duration_us as f64 / 1e3),
+        format_optional(load.map(|load| load.get_state())),
+        format_optional(load.map(|load| format!("{}%", load.run_percent))),
+        format_optional(load.map(|load| format!("{}%", load.wait_percent))),
+    ]
 }
 
 fn format_hop(hop: Hop) -> [String; 8] {

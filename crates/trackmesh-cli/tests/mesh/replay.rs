@@ -188,6 +188,25 @@ fn keeps_the_panic_message_and_the_partial_report_when_a_relay_dies() {
 }
 
 #[test]
+fn merge_divides_the_slowest_join_among_the_relays() {
+    let records = [
+        json!({"at_ms": 600, "type": "interest", "subscriber": "s1", "prefixes": ["/b"]}),
+        json!({"at_ms": 600, "type": "publish", "publisher": "p1", "track": "/a/2", "fps": 30, "group_frames": 300, "frame_bytes": 200}),
+        json!({"at_ms": 2000, "type": "interest", "subscriber": "s1", "prefixes": ["/a/2"]}),
+    ];
+    let (workspace, reservation) =
+        (Workspace::with_records(DIAMOND, &records, 4000), ReservedAddress::reserve());
+    spawn_two_hosts(&workspace, &reservation).iter_mut().for_each(|host| _ = host.wait_for_exit());
+    let joins = &workspace.assert_lossless("bench merge trace --hosts hosts part-0 part-1")["slow_joins"];
+    let stages = joins["stages"].as_array().unwrap();
+    let total_ms: f64 = stages.iter().map(|stage| stage["mean_ms"].as_f64().unwrap()).sum();
+    let waits_ms =
+        ["marker_ms", "first_frame_ms", "newest_group_ms"].map(|key| joins["mean"][key].as_f64().unwrap());
+    assert!((total_ms - waits_ms.iter().sum::<f64>()).abs() < 0.01, "{joins}");
+    assert!(joins["relays"].as_array().unwrap().iter().any(|relay| relay["relay"] == "edge"), "{joins}");
+}
+
+#[test]
 fn merges_the_partial_reports_of_two_hosts() {
     let (workspace, reservation) = (Workspace::with_records(DIAMOND, &[], 2500), ReservedAddress::reserve());
     for mut host in spawn_two_hosts(&workspace, &reservation) {

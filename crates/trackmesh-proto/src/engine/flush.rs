@@ -24,6 +24,7 @@ impl<R: Role> Engine<R> {
         if load.sampled_at >= self.cpu_sampled_at + SAMPLE_INTERVAL {
             self.cpu_sampled_at = load.sampled_at;
             self.node.context.deferred.set_cpu_load(load);
+            self.node.context.joins.history.set_cpu_load(load, &self.node.context.local_health);
             self.update(load.sampled_at, |role, node| role.handle_cpu_load(node, load));
         }
     }

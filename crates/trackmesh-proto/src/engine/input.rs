@@ -322,6 +322,11 @@ impl<R: Role> Engine<R> {
                     TrackMessage::Edit { .. } => self.node.context.deferred.handle_edit(slot),
                     _ => {}
                 }
+                if !R::IS_CLIENT {
+                    let served_spans =
+                        self.role.get_responder_mut(slot).map(|responder| &mut responder.join_spans);
+                    self.node.context.joins.handle_input(now, session, &message, served_spans);
+                }
                 self.role.handle_track_message(&mut self.node.context, slot, message)?
             }
             _ => return Err(CloseReason::violation("the first message must be HELLO").into()),

@@ -53,6 +53,7 @@ impl<R: Role> Engine<R> {
             let time = self.check_schedule.get_next_heartbeat(context.now, period);
             context.timer_table.set(Timer::Heartbeat, time);
         }
+        context.joins.history.expire_spans(context.now);
         self.role.handle_heartbeat(&mut self.node);
     }
 

@@ -161,6 +161,8 @@ impl<R: Role> Engine<R> {
             }
             SessionMessage::Close(reason.clone()).encode(&mut final_output);
         }
+        let served_spans = self.role.get_responder_mut(slot).map(|responder| &mut responder.join_spans);
+        self.node.context.joins.close_session(self.node.context.now, slot, served_spans);
         let reason = self.role.reconcile_close(&self.node, slot, reason);
         self.notify_worker(slot, WorkerCommand::RemoveSession(slot));
         let mut session = self.node.sessions.remove(slot);

@@ -250,6 +250,7 @@ impl Role for Relay {
         self.apply_policy(node, session);
         let kind = node.sessions[Slot::from(session)].get_peer().kind;
         if kind == PeerKind::Relay {
+            node.context.joins.open_link(&node.sessions[Slot::from(session)]);
             self.add_neighbour(node, session)?;
         }
         self.send_goaway(&mut node.context, session);

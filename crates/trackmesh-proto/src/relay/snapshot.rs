@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use super::RelayCore;
 use crate::budget::Work;
 use crate::engine::create_snapshot_budget;
+use crate::join_timing::JoinSpans;
 use crate::status::{LostOrigin, Metrics, OriginStatus, SessionStatus, SourceSwitch};
 use crate::{OriginId, Prefix, SessionListing, Timestamp};
 
@@ -16,6 +17,13 @@ impl RelayCore {
     /// Copies one slice of the sessions into `listing`. Breaks once it is complete.
     pub fn advance_session_listing(&self, now: Timestamp, listing: &mut SessionListing) -> ControlFlow<()> {
         self.0.advance_session_listing(now, listing)
+    }
+
+    pub fn copy_join_spans(&self) -> JoinSpans {
+        let (node, fan_out) = (&self.0.node, self.0.role.forwarder.get_fan_out());
+        node.context
+            .joins
+            .copy_spans(node.sessions.iter().map(|session| &fan_out[session.id.into()].join_spans))
     }
 
     /// Lists the recent switches whose index is at least `first_index`.

@@ -231,6 +231,7 @@ impl EditQueue {
                 batch.write_message(TrackMessage::Edit { edit_id, is_last, edit });
                 if let Some(outgoing) = self.outgoing.take_if(|_| is_last) {
                     self.last_sent_id = edit_id;
+                    context.joins.handle_sent_edit(context.now, slot, edit_id, &outgoing.edit);
                     self.sent_edits.push_back((outgoing.edit, context.now));
                     context.statistics.increment(Counter::EditsSent);
                 }

@@ -200,6 +200,7 @@ impl Responder {
             self.listings.remove(&key);
             let (scope, prefix) = key;
             self.state.mark_synced(context, scope, prefix.clone());
+            self.join_spans.handle_synced(&mut context.joins.history, context.now, scope, &prefix);
             batch.write_message(TrackMessage::Synced { scope, prefix });
         } else {
             self.events.push_back(ResponderEvent::ListingUnsynced { scope: key.0, prefix: key.1 });

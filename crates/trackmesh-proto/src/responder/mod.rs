@@ -82,6 +82,7 @@ pub(crate) struct Responder {
     /// Markers are due for the edits after this one.
     last_marker_id: EditId,
     request_times: request_times::RequestTimes,
+    pub join_spans: crate::join_timing::OpenSpans,
     resume_cursors: ResumeCursors,
     listings: Listings,
     /// The scheduled announcements of paths that have several epochs.
@@ -242,6 +243,7 @@ impl Responder {
             uncovered_paths,
             last_marker_id,
             request_times,
+            join_spans: Default::default(),
             resume_cursors,
             listings,
             scheduled_epochs: BTreeSet::new(),

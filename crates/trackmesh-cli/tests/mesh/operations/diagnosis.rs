@@ -48,6 +48,27 @@ fn trace_follows_a_track_to_its_publisher_with_or_without_interest() {
 }
 
 #[test]
+fn trace_follows_a_slow_join_to_the_origin() {
+    let [origin, _hub, edge] = start_chain();
+    let _publisher = spawn_synthetic_publisher(&[&origin], &[TRACK]);
+    wait_for_diagnosis(&edge, TRACK, "not_requested");
+    let mut viewer = JsonSubscriber::spawn(&[&edge], &[TRACK, "--name", "viewer"]);
+    viewer.wait_for_frames(&[TRACK]);
+
+    let arguments = ["trace", "--admin", &edge.admin_address, "--slow-joins", "/league", "--json"];
+    let trace = wait_for_value("the join is synced", || {
+        let trace: Value = serde_json::from_str(&run_command(&arguments).stdout).unwrap();
+        (trace["joins"][0]["is_synced"] == true).then_some(trace)
+    });
+    assert_eq!((&trace["joins"][0]["client"], &trace["errors"]), (&json!("viewer"), &json!({})));
+    let stages = trace["joins"][0]["stages"].as_array().unwrap();
+    let duration_us: u64 = stages.iter().map(|stage| stage["duration_us"].as_u64().unwrap()).sum();
+    assert_eq!(trace["joins"][0]["duration_us"], duration_us);
+    assert!(stages.iter().all(|stage| stage["kind"] != "untimed"), "{trace}");
+    assert!(run_command(&arguments[..5]).stdout.contains(&format!("viewer added {TRACK}: synced after")));
+}
+
+#[test]
 fn trace_finds_an_origin_that_the_edge_has_not_requested() {
     let hub = Relay::start("hub", &[]);
     let [edge, venues @ ..] = ["edge", "venue-0", "venue-1"]

@@ -94,7 +94,9 @@ fn refuses_a_missing_expired_or_forged_token_and_discloses_no_secret() {
 
     mesh.edge.process.wait_for_stderr("signature");
     disclosed_text += &mesh.edge.process.get_stderr();
-    for path in ["/metrics", "/v1/relay", "/v1/sessions", "/v1/tracks", "/v1/origins", "/v1/listing"] {
+    for path in
+        ["/metrics", "/v1/relay", "/v1/sessions", "/v1/tracks", "/v1/origins", "/v1/joins", "/v1/listing"]
+    {
         let (status, body) = mesh.edge.request_admin(path).unwrap();
         assert_eq!(status, 200, "{path}: {body}");
         disclosed_text += &body;

@@ -30,6 +30,7 @@ impl RelayCore {
             .attach_worker(worker.id, worker.shard.take().expect(IS_DETACHED));
         node.sessions.swap_worker_sessions(worker.id, &mut worker_node.sessions);
         node.context.statistics.move_from(&mut worker_node.context.statistics);
+        node.context.joins.swap_worker_history(worker.id, &mut worker_node.context.joins);
         node.mailbox.requests.append(&mut worker_node.mailbox.requests);
         worker_node.mailbox.is_urgent = false;
     }
@@ -80,6 +81,7 @@ impl RelayCore {
         worker.shard = Some(self.0.role.forwarder.get_fan_out_mut().detach_worker(worker.id));
         worker.commands.append(&mut node.mailbox.commands[worker.id.index()]);
         node.sessions.swap_worker_sessions(worker.id, &mut worker_node.sessions);
+        node.context.joins.swap_worker_history(worker.id, &mut worker_node.context.joins);
         let (context, worker_context) = (&node.context, &mut worker_node.context);
         if (&worker_context.timers, &worker_context.limits) != (&context.timers, &context.limits) {
             (worker_context.timers, worker_context.limits) = (context.timers.clone(), context.limits.clone());
