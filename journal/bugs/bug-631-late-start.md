@@ -7,4 +7,5 @@
   P1 then requires that tail, and requires it before the new source. Any rule that starts the new source earlier in the seed therefore loses frames in that history.
   `unreachable_epochs::tail_arrives_if_its_publisher_returns_to_a_restarted_origin_just_within_retention` runs it. A delay breaks no promise, so the wait stays, and the oracle's bound is unchanged.
 - **What helps:** A subscriber that prefers the live picture sets `max_lag`, which now [bounds the wait](bug-825-cold-standby.md).
-- **Test:** `seeds::scenario_late_start_701524_passes`, which is expected to fail.
+- **Test:** `unreachable_epochs::new_source_starts_at_once_after_the_crashes_of_its_predecessor_and_of_that_origin` is expected to fail.
+  It replaces the scenarios `late-start-701524` and `late-start-805287` in `journal/failing-scenarios`, whose results can change with any schedule.

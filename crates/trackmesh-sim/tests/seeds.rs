@@ -89,34 +89,6 @@ fn run_failing_scenarios(scenarios: Vec<Scenario>) {
     assert!(report.failures.is_empty(), "the scenario of an open bug fails: {report}");
 }
 
-// Bug 631 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_late_start_701524_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("late-start-701524")]);
-}
-
-// Bug 258 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_silent_switch_910907_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("silent-switch-910907")]);
-}
-
-// Bug 259 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_needless_switch_3000909_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("needless-switch-3000909")]);
-}
-
-// Bug 260 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_late_start_805287_passes() {
-    run_failing_scenarios(vec![load_failing_scenario("late-start-805287")]);
-}
-
 // Bug 256 showed with about one schedule of 60.
 #[test]
 fn scenario_late_join_731927_passes() {

@@ -5,7 +5,8 @@ use crate::fixtures::*;
 use crate::grid::*;
 use crate::hidden_stalls::OUTAGES;
 use crate::load_fixtures::limit_link;
-use crate::source_switches::{MAIN, check_continuity};
+use crate::reception::*;
+use crate::source_switches::{MAIN, TwoSources, check_continuity, publish_camera};
 
 #[test]
 fn backup_replaces_an_outage_that_ends_before_a_full_link_carries_its_announcement() {
@@ -35,5 +36,28 @@ fn backup_replaces_an_outage_that_ends_before_a_full_link_carries_its_announceme
 
         simulation.run_for(seconds(6))?;
         check_continuity(simulation, viewer)
+    });
+}
+
+/// The main source's records wait on its own link, so no announcement shows them.
+#[test]
+fn overdue_track_is_not_taken_for_an_idle_one_at_a_switch() {
+    let cases = iproduct!([8, 24], [6, 9, 12].map(seconds), [7, 12, 16].map(seconds));
+    run_cases(cases, |simulation, &(kilobit_rate, backup_delay, remaining_duration)| {
+        let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+        simulation.oracle.conditions.allows_loss = true;
+        let pattern = TrackPattern { group_frames: 15, ..TrackPattern::with_frame_bytes(3_000) };
+        let track = simulation.publish_track(main, CAMERA, pattern);
+        simulation.run_for(seconds(3))?;
+        limit_link(simulation, [main, main_origin], Some(kilobit_rate));
+        simulation.run_for(backup_delay)?;
+        publish_camera(simulation, backup);
+        simulation.run_for(remaining_duration)?;
+        simulation.end_track(track);
+        simulation.run_for(seconds(5))?;
+        limit_link(simulation, [main, main_origin], None);
+        simulation.run_for(seconds(5))?;
+        finish_tracks(simulation)?;
+        Reception::new(simulation, viewer, track)?.check_losses_reported()
     });
 }

@@ -58,11 +58,28 @@ fn new_epoch_ends_the_running_one_of_its_source_which_arrives_whole() {
     });
 }
 
-// Bug 638 is open.
 #[test]
-#[should_panic(expected = "needless gap")]
+fn restart_of_an_idle_track_is_not_interrupted_by_its_backup() {
+    run_cases([1, 2, 3], |simulation, &max_frame_count| {
+        let TwoSources { main, backup, viewer, .. } = TwoSources::start(simulation, false)?;
+        let pattern = TrackPattern { frame_interval: millis(1_700), max_frame_count, ..TrackPattern::VIDEO };
+        simulation.publish_track(main, "/league/match-17/cam-4/audio", TrackPattern::VIDEO);
+        let first_track = simulation.publish_track(main, CAMERA, pattern);
+        simulation.run_for(millis(500))?;
+        let backup_track = publish_camera(simulation, backup);
+        simulation.run_for(seconds(7))?;
+        let second_track = publish_camera(simulation, main);
+        simulation.run_for(seconds(2))?;
+        simulation.end_track(backup_track);
+        simulation.run_for(seconds(3))?;
+        check_starts(simulation, viewer, &[first_track, second_track, backup_track], &[0, 1])
+    });
+}
+
+#[test]
 fn backup_replaces_a_stall_that_exceeds_the_cache() {
-    run_cases([Break::Silent, Break::Reset], |simulation, &kind| {
+    let cases = iproduct!([Break::Silent, Break::Reset], [2_000, 8_000, 20_000]);
+    run_cases(cases, |simulation, &(kind, frame_bytes)| {
         let TwoSources { main, backup, edge, .. } = TwoSources::start(simulation, false)?;
         let mut config = ClientConfig::default();
         config.limits.cache_bytes = 256 * 1024;
@@ -71,7 +88,7 @@ fn backup_replaces_a_stall_that_exceeds_the_cache() {
         simulation.set_interest(viewer, &["/league"]);
         simulation.run_for(seconds(1))?;
         publish_camera(simulation, main);
-        let pattern = TrackPattern { group_frames: 10, ..TrackPattern::with_frame_bytes(8_000) };
+        let pattern = TrackPattern { group_frames: 10, ..TrackPattern::with_frame_bytes(frame_bytes) };
         simulation.publish_track(backup, CAMERA, pattern);
         simulation.run_for(seconds(3))?;
         kind.inject(&mut simulation.world, [edge, viewer]);

@@ -195,6 +195,26 @@ fn tail_arrives_if_its_publisher_returns_to_a_restarted_origin_just_within_reten
     });
 }
 
+// Bug 631 is open.
+#[test]
+#[should_panic(expected = "the new source has not started")]
+fn new_source_starts_at_once_after_the_crashes_of_its_predecessor_and_of_that_origin() {
+    run_cases([0, 300].map(millis), |simulation, &interval| {
+        let Mesh { main, backup, main_origin, viewer, .. } = Mesh::start(simulation, None)?;
+        simulation.publish_track(main, CAMERA, VIDEO);
+        simulation.run_for(seconds(3))?;
+        simulation.stop_writing(main, false);
+        simulation.world.crash_node(main);
+        simulation.run_for(interval)?;
+        simulation.world.crash_node(main_origin);
+        simulation.run_for(millis(1_400))?;
+        let track = simulation.publish_track(backup, CAMERA, VIDEO);
+        simulation.run_for(seconds(5))?;
+        check_starts(simulation, viewer, &[track], &[0])
+            .map_err(|error| error.context("the new source has not started"))
+    });
+}
+
 /// Writes a whole epoch of `frame_count` frames of 10 kB.
 fn write_clip(simulation: &mut Simulation, publisher: NodeId, frame_count: usize) -> TrackId {
     let track = simulation.publish_track(publisher, CAMERA, IDLE);

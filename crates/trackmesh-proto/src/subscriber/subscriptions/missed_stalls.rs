@@ -27,6 +27,8 @@ use crate::{EndReason, GapReason, Seq, Timestamp};
 
 /// A shorter part of a stall gets no backup of its own.
 const MIN_REMAINDER: Duration = Duration::from_millis(250);
+/// One step fetches about this fraction of `cache_bytes` at most. A longer fetch would evict its own first records.
+const PART_SHARE_DIVISOR: usize = 4;
 /// Bounds the search for a backup.
 const MAX_SEARCHED_EPOCHS: usize = 16;
 
@@ -594,6 +596,12 @@ impl Subscriber {
             }
         }
         remainders.push(rest);
+        // Only a paused delivery allows one step for each part. Its own records would otherwise come between them.
+        let part_length = context.limits.cache_bytes / PART_SHARE_DIVISOR / track.log.estimate_record_bytes();
+        let part_end = first_seq + part_length.max(1) as u64;
+        if stall.next_seq.is_some() && part_end < end_seq {
+            (end_seq, remainders) = (part_end, vec![stall.clone()]);
+        }
         let is_cached = inbound_tracks.fetch_range(context, backup, first_seq..end_seq);
         let is_at_limit = matches!(&self.subscriptions[&id].progress, Progress::Delivering(delivery) if delivery.is_at_limit());
         if (stall.next_seq.is_some() && !is_at_limit) || !(is_cached || is_overdue) {

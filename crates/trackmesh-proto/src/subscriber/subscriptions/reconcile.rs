@@ -109,6 +109,7 @@ impl Subscriber {
             && subscription.unreachable_at.is_none()
             && matches!(availability, Availability::Stalled | Availability::Held)
             && !subscription.has_undelivered_records(&inbound_tracks[id])
+            && !subscription.was_recently_overdue(context)
             && let Progress::Delivering(delivery) = &mut subscription.progress
         {
             let detection_time = match availability {

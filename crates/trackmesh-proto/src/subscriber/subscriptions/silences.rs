@@ -55,7 +55,10 @@ impl Subscriber {
             // A route that has just returned as stalled may be that of a publisher which left long ago.
             let is_newly_stalled =
                 subscription.state == Availability::Stalled && subscription.state_changed_at > time;
-            if context.input_resumed_at <= time && !is_newly_stalled {
+            if context.input_resumed_at <= time
+                && !is_newly_stalled
+                && !subscription.was_recently_overdue(context)
+            {
                 subscription.idle_until = subscription.idle_until.max(time);
             }
         } else if context.now >= subscription.overdue_at + 2 * context.timers.get_pending_timeout()
