@@ -23,7 +23,7 @@ pub(super) struct TrackActivity {
     /// common loss before it yields.
     late_at: Timestamp,
     intervals: IntervalHistory,
-    /// Whether it was overdue just before `last_arrival`.
+    /// Whether it was overdue just before `last_arrival`, or at any time while it had no history.
     was_overdue: bool,
     /// As of the last `update_late_tracks`.
     is_late: bool,
@@ -46,8 +46,8 @@ impl TrackActivity {
         if !is_overdue || self.was_overdue {
             self.intervals.push_interval(interval);
         }
-        (self.last_arrival, self.was_overdue) = (now, is_overdue);
         let timeout = self.intervals.get_timeout();
+        (self.last_arrival, self.was_overdue) = (now, is_overdue || (self.was_overdue && timeout.is_none()));
         self.deadline = now + timeout.unwrap_or(INITIAL_TIMEOUT);
         self.late_at = self
             .deadline
@@ -71,6 +71,17 @@ impl ContinuousTracks {
         let was_late = now >= track.late_at;
         track.handle_arrival(now)?;
         Some(if was_late { now + MIN_INTERVAL } else { track.late_at })
+    }
+
+    /// Precedes [`Self::handle_records`]. If track `id` has no history and is overdue for the second time, its frames
+    /// come in fragments that exceed [`INITIAL_TIMEOUT`]. Their interval then becomes its history, and is returned.
+    pub fn detect_long_fragments(&mut self, now: Timestamp, id: TrackId) -> Option<Duration> {
+        let track = self.0.get_mut(&id)?;
+        let interval = now.duration_since(track.last_arrival);
+        (track.was_overdue && now >= track.deadline && track.intervals.get_timeout().is_none()).then(|| {
+            track.intervals.adopt_interval(interval);
+            interval
+        })
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = TrackId> {

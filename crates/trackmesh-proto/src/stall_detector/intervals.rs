@@ -27,6 +27,12 @@ impl IntervalHistory {
         self.0.push_back(interval);
     }
 
+    /// Pushes `interval`, repeatedly if the history is too short for a timeout.
+    pub fn adopt_interval(&mut self, interval: Duration) {
+        (0..MIN_HISTORY_LENGTH.saturating_sub(self.0.len()).max(1))
+            .for_each(|_| self.push_interval(interval));
+    }
+
     fn get_max_interval(&self) -> Duration {
         self.0.iter().copied().max().unwrap_or_default()
     }

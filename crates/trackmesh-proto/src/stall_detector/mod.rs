@@ -286,10 +286,19 @@ impl StallDetector {
             // The remaining tracks may be much slower, or idle.
             source.intervals = source.sampled_tracks.copy_intervals(now);
             source.continuous_tracks.remove_track(id);
-        } else if store[id].metadata.is_continuous
-            && let Some(time) = source.continuous_tracks.handle_records(now, id)
-        {
-            context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), time);
+        } else if store[id].metadata.is_continuous {
+            let fragment_interval = source.continuous_tracks.detect_long_fragments(now, id);
+            if let Some(time) = source.continuous_tracks.handle_records(now, id) {
+                context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), time);
+            }
+            // The source has never failed, so it needs no recovery.
+            if let Some(interval) = fragment_interval
+                && source.continuous_tracks.find_earliest_deadline().is_some_and(|time| now < time)
+            {
+                source.intervals.adopt_interval(interval);
+                (source.last_arrival, source.track_failure, source.probe) = (now, None, None);
+                return source.set_state(State::Sending { since: now });
+            }
         }
         if now < source.last_arrival + MIN_INTERVAL && source.state != State::Starting {
             return None;

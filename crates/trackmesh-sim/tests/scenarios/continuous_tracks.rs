@@ -282,9 +282,7 @@ fn backup_with_a_lost_track_replaces_an_encoder_that_freezes_before_it_has_a_his
     });
 }
 
-// Bug 707 is open.
 #[test]
-#[should_panic(expected = "frames are missing")]
 fn encoder_with_long_fragments_is_selected_from_its_fourth_one() {
     run_cases(
         iproduct!(iter_main_first_layouts(), [4, 6].map(seconds)),
@@ -300,6 +298,71 @@ fn encoder_with_long_fragments_is_selected_from_its_fourth_one() {
             })
         },
     );
+}
+
+/// Starts an encoder that writes `fragment_count` fragments, each as `burst_length` frames of each track, 60 ms apart.
+/// Its catalog changes just before each fragment.
+fn write_fragments(
+    simulation: &mut Simulation,
+    publisher: NodeId,
+    interval: Duration,
+    (fragment_count, burst_length): (usize, u32),
+) -> Result<[TrackId; 3]> {
+    let pattern = TrackPattern { frame_interval: seconds(3_600), ..TrackPattern::VIDEO };
+    let tracks = TRACKS.map(|(path, _)| publish_track(simulation, publisher, path, pattern));
+    for _ in 1..fragment_count {
+        simulation.run_for(interval - millis(100 + 60 * u64::from(burst_length)))?;
+        simulation.write_frame(tracks[0], true, 100);
+        simulation.run_for(millis(100))?;
+        for index in 0..burst_length {
+            [VIDEO, AUDIO].iter().for_each(|track| simulation.write_frame(tracks[*track], index == 0, 1_000));
+            simulation.run_for(millis(60))?;
+        }
+    }
+    Ok(tracks)
+}
+
+fn check_return_with_third_fragment(burst_length: u32) {
+    run_cases(
+        iproduct!(iter_main_first_layouts(), [4, 6].map(seconds)),
+        |simulation, &(layout, interval)| {
+            let broadcast = Broadcast::new(simulation, layout)?;
+            run_encoder(simulation, broadcast.backup)?;
+            let start = simulation.world.now();
+            let tracks = write_fragments(simulation, broadcast.main, interval, (12, burst_length))?;
+            simulation.run_for(seconds(1))?;
+            iproduct!(broadcast.viewers, [VIDEO, AUDIO]).try_for_each(|(viewer, index)| {
+                Reception::new(simulation, viewer, tracks[index])?.check_delivered(start + interval * 3 / 2..)
+            })
+        },
+    );
+}
+
+#[test]
+fn encoder_with_long_fragments_and_catalog_updates_is_selected_from_its_third_one() {
+    [1, 2, 3].into_iter().for_each(check_return_with_third_fragment);
+}
+
+// Bug 707 is open for such bursts.
+#[test]
+#[should_panic(expected = "frames are missing")]
+fn encoder_whose_fragments_arrive_slowly_is_selected_from_its_third_one() {
+    check_return_with_third_fragment(8);
+}
+
+#[test]
+fn backup_replaces_an_encoder_that_stops_after_three_long_fragments() {
+    run_cases(iter_main_first_layouts(), |simulation, &layout| {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        let backup = run_encoder(simulation, broadcast.backup)?;
+        write_fragments(simulation, broadcast.main, seconds(4), (3, 1))?;
+        simulation.run_for(seconds(13))?;
+        let time = simulation.world.now();
+        simulation.run_for(seconds(1))?;
+        broadcast.viewers.into_iter().try_for_each(|viewer| {
+            Reception::new(simulation, viewer, backup[VIDEO])?.find_arrival_after(time).map(drop)
+        })
+    });
 }
 
 #[test]
