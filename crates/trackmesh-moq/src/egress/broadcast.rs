@@ -18,12 +18,10 @@ use super::is_catalog;
 use super::listing::BroadcastListing;
 use super::retired_hops::RetiredHops;
 use super::sources::{MAX_SOURCE, Sources};
-use crate::ids::derive_id;
+use crate::ids::derive_hop;
 use crate::ingest::{MAX_TRACKS, is_same_broadcast};
 use crate::names::{TrackName, get_track_name};
 
-/// The web player reads a hop as a JavaScript number.
-const MAX_HOP_ID: u64 = (1 << 53) - 1;
 /// Bounds the time by which the listing follows a switch of the subscriber.
 const MAX_LISTING_DELAY: Duration = Duration::from_secs(1);
 
@@ -112,7 +110,10 @@ impl Broadcast {
             .filter_map(|sources| sources.get_stall_duration(earlier_source?))
             .min()
             .unwrap_or_default();
-        let mut listing = BroadcastListing { earlier_source, stall_duration, ..Default::default() };
+        let source_ids =
+            self.sources.iter_ids().chain(self.track_sources.iter_ids()).take(MAX_TRACKS).collect();
+        let mut listing =
+            BroadcastListing { earlier_source, stall_duration, source_ids, ..Default::default() };
         for (track, source) in self.sparse_epoch_counts.keys().take(MAX_TRACKS) {
             let is_from_encoder =
                 is_same_broadcast(source.id, source_id) || self.sources.find_source(source.id).is_some();
@@ -158,9 +159,8 @@ impl Broadcast {
     ) -> Option<Vec<Hop>> {
         let previous_hop = self.announced.take().map(|(_, hop)| hop);
         let source_id = self.select_source_id()?;
-        // An announcement covers the names below it, so two broadcasts of one source must not share a hop.
         let seeds = [source_id].into_iter().chain((0..).map(|index| !source_id ^ index));
-        let mut hops = seeds.flat_map(|seed| Hop::new(derive_id(seed, prefix.as_str()) % MAX_HOP_ID + 1));
+        let mut hops = seeds.filter_map(|seed| derive_hop(seed, prefix));
         let source_hop = hops.clone().next()?;
         let hop = hops.find(|hop| Some(*hop) != previous_hop && !retired_hops.contains_hop(*hop))?;
         self.announced = Some((source_id, hop));

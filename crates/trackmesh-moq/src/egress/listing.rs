@@ -20,6 +20,8 @@ pub(crate) struct BroadcastListing {
     pub earlier_source: Option<Source>,
     /// For how long that has been stalled.
     pub stall_duration: Duration,
+    /// Those of all sources, which a gateway's announcement may name.
+    pub source_ids: Vec<u64>,
     /// The tracks of all sources that viewers may have requested by name. The encoder's catalog names its continuous ones.
     pub track_names: Vec<String>,
     /// Those of them that may be from `pub`: their source has no catalog, and is not the encoder's.

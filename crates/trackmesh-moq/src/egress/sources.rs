@@ -57,6 +57,11 @@ impl Sources {
         self.counts.is_empty()
     }
 
+    /// Iterates over the ids of the sources, from the greatest live one.
+    pub(super) fn iter_ids(&self) -> impl Iterator<Item = u64> {
+        self.by_rank.iter().rev().map(|(_, source)| source.id)
+    }
+
     pub(super) fn is_live(&self, source: Source) -> bool {
         self.by_rank.contains(&(true, source))
     }

@@ -14,7 +14,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moq_net::{Hop, Version, broadcast::Consumer, origin};
+use moq_net::{Version, broadcast::Consumer, origin};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -32,6 +32,7 @@ use self::track_start::compute_overlap_duration;
 use crate::access::Access;
 use crate::context::Context;
 use crate::egress::{BroadcastListing, ListingRequest, serve_listings};
+use crate::ids::derive_hop;
 use crate::memory::MeteredPublisher;
 use crate::names::{get_broadcast_name, parse_broadcast_prefix};
 use crate::origin::{resolve_again, spawn_origin};
@@ -66,7 +67,7 @@ pub(crate) struct Ingest {
     announced: BTreeMap<String, RunningCopy>,
     /// The copies that are delivering the last groups of a retracted name.
     retracted: HashMap<String, RunningCopy>,
-    /// The keys of `announced`.
+    /// The keys of `announced` whose copies have not ended.
     names: watch::Sender<Vec<String>>,
     broadcasts: JoinSet<Result<(), Refusal>>,
     reconnection_deadline: watch::Sender<Option<Instant>>,
@@ -120,25 +121,24 @@ impl Ingest {
             tokio::select! {
                 Some(update) = announcements.next() => {
                     if update.kind.is_active() {
-                        // The MoQ library stamps an anonymous route with a hop that lasts for one session.
-                        let first_hop = update.route.hops.iter().next().filter(|_| !update.route.is_anonymous());
-                        self.start_broadcast(update.prefix.as_str(), first_hop.copied(), version).await?;
+                        self.start_broadcast(update.prefix.as_str(), update.route, version).await?;
                     } else {
                         self.retracted.retain(|_, copy| !copy.abort_sender.is_closed());
                         self.retracted.extend(self.announced.remove_entry(update.prefix.as_str()));
                         self.source_ids.record_retraction(update.prefix.as_str(), version);
                     }
-                    self.names.send_replace(self.announced.keys().cloned().collect());
                 }
                 Some(result) = self.broadcasts.join_next() => result.expect("ingest does not panic")?,
             }
+            let copies = self.announced.iter().filter(|(_, copy)| !copy.abort_sender.is_closed());
+            self.names.send_replace(copies.map(|(name, _)| name.clone()).collect());
         }
     }
 
     async fn start_broadcast(
         &mut self,
         name: &str,
-        first_hop: Option<Hop>,
+        route: origin::Route,
         version: Version,
     ) -> Result<(), Refusal> {
         let prefix = parse_broadcast_prefix(name)?;
@@ -164,6 +164,8 @@ impl Ingest {
         }
         let (abort_sender, abort_signal) = oneshot::channel();
         self.announced.insert(name.into(), RunningCopy { broadcast: broadcast.clone(), abort_sender });
+        // The MoQ library stamps an anonymous route with a hop that lasts for one session.
+        let first_hop = route.hops.iter().next().copied().filter(|_| !route.is_anonymous());
         let (source_id, may_continue) = self.source_ids.choose_id(name, first_hop, self.source_priority);
         let listing = self.request_listing(prefix.clone(), source_id, may_continue)?;
         let publisher = self.connect_publisher().await?;
@@ -186,8 +188,18 @@ impl Ingest {
         };
         let context = self.context.clone();
         let copy_tracks = async move {
-            let BroadcastListing { earlier_source, stall_duration, track_names, mut foreign_track_names } =
-                listing.await.unwrap_or_default();
+            let BroadcastListing {
+                earlier_source,
+                stall_duration,
+                source_ids,
+                track_names,
+                mut foreign_track_names,
+            } = listing.await.unwrap_or_default();
+            // The client has this broadcast from another gateway of the mesh, as during a drain.
+            let mut source_hops = source_ids.into_iter().filter_map(|id| derive_hop(id, &copy.prefix));
+            if source_hops.any(|hop| route.hops.as_slice().contains(&hop)) {
+                return Ok(());
+            }
             // An encoder that moves outranks its earlier session, and keeps its rank among the other encoders.
             if let Some(Source { id, start_time, .. }) = earlier_source.filter(|_| may_continue) {
                 (copy.source.id, copy.source.start_time) = (id, start_time.saturating_add(1));

@@ -130,3 +130,32 @@ async fn client_that_publishes_what_it_views_is_no_encoder_of_that() {
         assert!(!sessions.contains("viewed"), "{version}: {sessions}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn client_that_announces_what_it_views_at_another_gateway_is_no_encoder_of_that() {
+    for version in ["moq-lite-04", "moq-lite-05", "moq-lite-06"] {
+        let relay = Relay::start("r0", &[]);
+        let (gateways, origin) = ([0, 1].map(|_| Gateway::start(&relay, &[])), moq_tokio::origin::spawn());
+        let connect_client = |gateway: &Gateway| {
+            gateway.connect_with_origins("http", "/", build_config(version), origin.clone(), origin.clone())
+        };
+        let encoder = gateways[0].connect_with_version("http", "/", version);
+        let camera = encoder.publish_camera("viewed");
+        camera.start_group(0, "key").finish().unwrap();
+        let observer = gateways[1].connect_with_version("http", "/", version);
+        let mut track = observer.subscribe_track("viewed", VIDEO_TRACK).await.unwrap();
+        expect_group(&mut track, 0, "key").await;
+        let first_client = connect_client(&gateways[0]);
+        expect_group(&mut first_client.subscribe_track("viewed", VIDEO_TRACK).await.unwrap(), 0, "key").await;
+
+        let second_client = connect_client(&gateways[1]);
+        let _camera = second_client.publish_camera("own");
+
+        wait_for_value("a session that publishes only `own`", || {
+            let sessions = gateways[1].request_admin("/v1/sessions").ok();
+            sessions.filter(|sessions| sessions.contains(r#""own""#) && !sessions.contains("viewed"))
+        });
+        camera.start_group(1, "next").finish().unwrap();
+        expect_group(&mut track, 1, "next").await;
+    }
+}
