@@ -87,7 +87,7 @@ define_snapshots! {
         pub priority: u8,
         /// How long the newest records had waited at earlier hops, in steps of 50 ms up to 12,750.
         pub queue_delay_ms: u64,
-        /// At the origin: for how long the publisher's queue of this track has not been empty, up to 65,535.
+        /// At the origin: for how long the publisher's queue has not been empty.
         #[cfg_attr(feature = "serde", serde(default))]
         pub publisher_backlog_ms: u64,
         /// The start of the newest group.

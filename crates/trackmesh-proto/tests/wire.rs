@@ -150,6 +150,7 @@ fn encodes_session_messages() {
         (SessionMessage::RetryAfter(AGE), b"\x61\x01\x64"),
         (SessionMessage::HasFallback, b"\x62\0"),
         (SessionMessage::LinkLag(AGE), b"\x5a\x01\x64"),
+        (SessionMessage::Backlog(AGE), b"\x63\x01\x64"),
         (
             SessionMessage::Limits { max_entries: 60, max_share_prefixes: 7, max_lag: Some(AGE) },
             b"\x70\x12\x3c\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0\x01\x64",

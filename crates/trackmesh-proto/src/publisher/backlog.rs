@@ -6,10 +6,14 @@ use super::confirmations::{Checkpoint, SentOffset};
 use super::role::{Publisher, PublisherSession, get_session};
 use crate::node::Node;
 use crate::responder::Responder;
+use crate::wire::SessionMessage;
 use crate::{Path, Scope, Timestamp};
 
 /// How often a silent source with a backlog is checked for a stall.
 pub(super) const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A lasting backlog whose records wait less than this shows that their writer waits for capacity. An origin sees a
+/// longer wait in the `queue_delay` of each track, which spares the tracks of a higher priority.
+const MAX_REPORTED_WAIT: Duration = Duration::from_millis(500);
 /// About the headers of a chunk and of a record, which outweigh the payload of a small frame.
 const FRAME_OVERHEAD_BYTES: u64 = 8;
 
@@ -57,8 +61,9 @@ impl Publisher {
         )
     }
 
-    /// Records a checkpoint for each active session that has not been idle since the last heartbeat.
-    pub(super) fn record_backlog_checkpoints(&mut self, node: &Node) {
+    /// Records a checkpoint for each active session that has not been idle since the last heartbeat, and reports a
+    /// backlog that is too short for `queue_delay` to show.
+    pub(super) fn record_backlog_checkpoints(&mut self, node: &mut Node) {
         let now = node.now();
         for slot in self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working()) {
             let session = &self.sessions[&slot];
@@ -68,6 +73,13 @@ impl Publisher {
                 continue;
             }
             let time = self.find_oldest_unsent_time(now, session);
+            let idle_at = session.confirmations.idle_at;
+            if idle_at > Timestamp::ZERO
+                && idle_at + MAX_REPORTED_WAIT < now
+                && now < time + MAX_REPORTED_WAIT
+            {
+                node.context.try_send_message(slot, SessionMessage::Backlog(now.duration_since(idle_at)));
+            }
             let sent_ends = self.ended_tracks.partition_point(|(end, _)| end.time < time);
             let write_count =
                 sent_ends.checked_sub(1).map_or(0, |index| self.ended_tracks[index].0.write_count);

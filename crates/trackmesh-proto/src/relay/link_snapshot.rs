@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::RelayCore;
 use crate::engine::Role;
+use crate::session::Session;
 use crate::status::LinkSample;
 use crate::wire::SessionMessage;
 use crate::{PeerKind, SessionId, Timestamp};
@@ -12,8 +13,13 @@ use crate::{PeerKind, SessionId, Timestamp};
 const MAX_SAMPLED_CURSORS: usize = 8192;
 /// A link whose longest-queued cursors have waited less than this is not examined further.
 const MIN_SAMPLED_LAG: Duration = Duration::from_millis(100);
-/// A `LINK_LAG` that is not repeated counts for this long.
+/// A `LINK_LAG` or a `BACKLOG` that is not repeated counts for this long.
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
+
+pub(super) fn get_reported_lag(now: Timestamp, session: &Session) -> Duration {
+    let (lag, reported_at) = session.reported_lag;
+    if now < reported_at + REPORT_LIFETIME { lag } else { Duration::ZERO }
+}
 
 impl RelayCore {
     /// Returns the totals and the lag of each session with a relay.
@@ -21,7 +27,6 @@ impl RelayCore {
         let (relay, store) = (&self.0.role, self.0.role.get_store());
         let mut samples = Vec::from_iter(self.0.node.sessions.iter().filter_map(|session| {
             let peer = session.peer.as_ref().filter(|peer| peer.kind == PeerKind::Relay)?;
-            let (reported_lag, reported_at) = session.reported_lag;
             Some(LinkSample {
                 session: session.id.0,
                 peer: peer.name.clone(),
@@ -31,7 +36,7 @@ impl RelayCore {
                 received_bytes: session.bytes_read,
                 sent_bytes: session.detector.count_acknowledged_bytes(),
                 outbound_lag: relay.get_responder(session.id.into())?.estimate_lag(now, store),
-                inbound_lag: if now < reported_at + REPORT_LIFETIME { reported_lag } else { Duration::ZERO },
+                inbound_lag: get_reported_lag(now, session),
             })
         }));
         let lagging =

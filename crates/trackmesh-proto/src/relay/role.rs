@@ -293,7 +293,7 @@ impl Role for Relay {
             (SessionMessage::Rate { alias, rate }, true) => {
                 return self.forwarder.handle_rate(id.into(), alias, rate);
             }
-            (SessionMessage::LinkLag(lag), true) => {
+            (SessionMessage::LinkLag(lag), true) | (SessionMessage::Backlog(lag), false) => {
                 node.sessions[Slot::from(id)].reported_lag = (lag, node.now())
             }
             (SessionMessage::Split(is_split), _) if session.get_peer().kind == PeerKind::Publisher => {

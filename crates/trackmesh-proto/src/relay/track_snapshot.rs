@@ -4,6 +4,7 @@ use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use super::RelayCore;
+use super::link_snapshot::get_reported_lag;
 use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
 use crate::engine::create_snapshot_budget;
 use crate::interest::Routes;
@@ -153,6 +154,10 @@ impl<'a> TrackView<'a> {
             list.extend(routes.iter_active().filter(|(scope, _)| scope.has_records()).map(to_status));
         }
         self.budget.spend(Work::Visit, 1 + upstreams.len() + downstreams.len());
+        let publisher = self.core.0.role.forwarder.get_inbound_state().find_publisher(self.id);
+        let reported_backlog = publisher
+            .filter(|_| !track.is_ended)
+            .map_or(Duration::ZERO, |slot| get_reported_lag(now, &self.core.0.node.sessions[slot]));
         let age_ms = track.get_age(now).as_millis() as u64;
         TrackStatus {
             path: track.path.to_string(),
@@ -171,7 +176,8 @@ impl<'a> TrackView<'a> {
             priority: track.metadata.priority,
             queue_delay_ms: Chunk::decode_delay(track.queue_delay.max(track.publisher_delay)).as_millis()
                 as u64,
-            publisher_backlog_ms: track.publisher_backlog_ms.into(),
+            publisher_backlog_ms: u64::from(track.publisher_backlog_ms)
+                .max(reported_backlog.as_millis() as u64),
             join_seq: track.join.seq.0,
             head_seq: track.head_seq.0,
             idle_ms: track.log.get_last_write().map_or(age_ms, elapsed_ms),

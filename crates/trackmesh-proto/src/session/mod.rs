@@ -51,7 +51,7 @@ pub(crate) struct Session {
     pub control_bytes_sent: u64,
     pub detector: FailureDetector,
     pub link_delay: LinkDelay,
-    /// The last `LINK_LAG`, and when it arrived.
+    /// The last `LINK_LAG`, or a publisher's `BACKLOG`, and when it arrived.
     pub reported_lag: (Duration, Timestamp),
     /// The last `HEALTH` received, and the last one sent (R9).
     pub peer_health: Health,

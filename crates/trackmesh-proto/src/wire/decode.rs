@@ -99,6 +99,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             Message::Session(SessionMessage::RetryAfter(reader.read_duration("delay")?))
         }
         MessageType::HasFallback => Message::Session(SessionMessage::HasFallback),
+        MessageType::Backlog => Message::Session(SessionMessage::Backlog(reader.read_duration("duration")?)),
         MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),
         MessageType::Handover => Message::Session(SessionMessage::Handover),
         MessageType::Yield => Message::Session(SessionMessage::Yield { source_id: reader.read_u64()? }),

@@ -158,6 +158,10 @@ impl SessionMessage<'_> {
                 MessageType::RetryAfter
             }
             Self::HasFallback => MessageType::HasFallback,
+            Self::Backlog(duration) => {
+                body.write_duration(*duration);
+                MessageType::Backlog
+            }
             Self::LinkLag(lag) => {
                 body.write_duration(*lag);
                 MessageType::LinkLag

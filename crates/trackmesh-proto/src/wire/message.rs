@@ -70,6 +70,7 @@ pub(super) enum MessageType {
     HeartbeatInterval = 0x60,
     RetryAfter = 0x61,
     HasFallback = 0x62,
+    Backlog = 0x63,
     PublishGrant = 0x68,
     TokenRefused = 0x69,
     Leaf = 0x6c,
@@ -208,6 +209,8 @@ pub enum SessionMessage<'a> {
     },
     /// How long the sender's records wait for this link. Only between relays, and only for their status.
     LinkLag(Duration),
+    /// For how long a publisher has had a short queue that was never empty. It only serves diagnosis.
+    Backlog(Duration),
     /// Whether the publisher sends some of its tracks only to another origin (L8).
     Split(bool),
     /// The publisher continues its tracks at another origin, so its silence for one close timeout is no stall (L8).

@@ -100,6 +100,31 @@ fn origin_shows_a_standing_backlog_of_its_publisher_but_not_that_of_keyframes() 
     Ok(())
 }
 
+/// The writer waits above 256 KiB, as `wait_for_capacity` does. At these rates that is less than one unit of `queue_delay`.
+#[test]
+fn origin_shows_the_backlog_of_a_writer_that_waits_for_a_fast_uplink() -> Result<()> {
+    let mut simulation = Simulation::new(1);
+    let origin = simulation.world.add_relay("origin");
+    let publisher = simulation.world.add_publisher("encoder", &[origin]);
+    simulation.run_for(seconds(3))?;
+    let pattern = TrackPattern { frame_interval: seconds(3_600), ..TrackPattern::VIDEO };
+    let track = simulation.publish_track(publisher, "/league/cam", pattern);
+
+    for (kilobit_rate, has_backlog) in [(60_000, true), (120_000, false)] {
+        limit_link(&mut simulation, [publisher, origin], Some(kilobit_rate));
+        for _ in 0..2_000 {
+            if simulation.world.update_publisher(publisher, |core, _| core.get_unsent_bytes()) < 256 * 1024 {
+                simulation.write_frame(track, true, 20_000);
+            }
+            simulation.run_for(millis(2))?;
+        }
+        let tracks =
+            simulation.world.update_relay(origin, |core, now| core.list_tracks(now, &Prefix::root(), 1));
+        assert_eq!(tracks[0].publisher_backlog_ms > 2_000, has_backlog, "{kilobit_rate} kbit/s: {tracks:?}");
+    }
+    Ok(())
+}
+
 #[test]
 fn relay_remembers_the_claims_of_a_forgotten_origin() {
     let mut world = World::new(1);
