@@ -7,4 +7,5 @@
   Only a live or held epoch delayed a switch for its recovery, because a frozen publisher never answers.
 - **Fix:** A stalled epoch delays the switch too, while its last record is under 750 ms old. Such a publisher answers within a round trip, and a frozen one delays nothing.
 - **Test:** `hidden_stalls::backup_replaces_a_stall_during_an_outage_of_the_only_relay`, in which the paused relay's cases failed before the fix.
+  The tester's script, `e2e/cases/run.sh 257`, lost nothing on 12 paths in each of its four variants after the fix.
 - **Not changed:** If both sources' links are cut, and the backup's times out last, the backup is on air by then and ends as `lost`. A source that has had that notice replaces no later stall (D8).
