@@ -51,7 +51,8 @@ impl Relay {
             if let Some(event) = self.router.poll_event() {
                 return Some(event);
             }
-            if !(context.budget.has_capacity() && self.router.run_step(context.now, &mut context.budget)) {
+            let (budget, has_demand) = (&mut context.budget, |origin| self.forwarder.has_demand(origin));
+            if !(budget.has_capacity() && self.router.run_step(context.now, budget, has_demand)) {
                 self.router.reconcile_edges(context.now);
                 return self.router.poll_event();
             }
@@ -72,7 +73,7 @@ impl Relay {
                     self.router.grant_seqno(context.now, origin, session, seqno);
                 }
             }
-            RoutingEvent::FilterResolved => self.forwarder.wake_unresolved_clients(context),
+            RoutingEvent::FilterAnswered => self.forwarder.handle_filter_answer(context, &self.router),
             RoutingEvent::FilterSweepDue => {
                 let has_transit_interest = self
                     .neighbours

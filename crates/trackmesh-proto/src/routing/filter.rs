@@ -17,8 +17,8 @@ pub const MAX_FILTER_PREFIXES: usize = 2048;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 /// A prefix is removed once this many sweeps in a row have found it unused.
 const MAX_IDLE_SWEEPS: u8 = 2;
-/// How long the first answer waits for those of the neighbours that reach the same origins. Without them,
-/// R1 selects another hub than the other edges, and each such hub pulls its own copy of the tracks.
+/// How long the first answer waits for the others. Without them, R1 selects another hub than the other edges, and each
+/// such hub pulls its own copy of the tracks.
 pub const MARKER_TIMEOUT: Duration = Duration::from_millis(10);
 /// Bounds the changes in one message, and thereby its size.
 const MAX_MESSAGE_CHANGES: usize = MAX_MESSAGE_BYTES / 2 / (crate::limits::MAX_PATH_BYTES + 8);
@@ -39,7 +39,9 @@ pub struct Filter {
     /// The version whose paths have arrived, and that whose claims have too.
     answered_version: u64,
     resolved_version: u64,
-    /// A version that only some neighbours have answered, and the end of its wait for the others.
+    /// The version whose known origins clients may use. It is at least `resolved_version`.
+    usable_version: u64,
+    /// A later version that a neighbour with the whole table has answered, and the end of its wait for the others.
     partial_answer: Option<(u64, Timestamp)>,
     sweep_deadline: Option<Timestamp>,
 }
@@ -106,12 +108,18 @@ impl Router {
             || self.filter.find_version(prefix).is_some_and(|version| version <= self.filter.resolved_version)
     }
 
+    /// Returns whether interest in `prefix` may go to the origins that are known. A slow neighbour may yet add others.
+    pub fn is_prefix_usable(&self, prefix: &Prefix) -> bool {
+        !self.is_edge
+            || self.filter.find_version(prefix).is_some_and(|version| version <= self.filter.usable_version)
+    }
+
     /// Returns since when the filter has had all of its prefixes that overlap `prefix`.
     pub fn find_filter_time(&self, prefix: &Prefix) -> Option<Timestamp> {
         iter_overlapping(&self.filter.entries, prefix).map(|entry| entry.added_at).max()
     }
 
-    /// Asks every neighbour for the origins that overlap `prefix`. [`RoutingEvent::FilterResolved`] follows.
+    /// Asks every neighbour for the origins that overlap `prefix`. [`RoutingEvent::FilterAnswered`] follows.
     pub fn request_prefix(&mut self, now: Timestamp, prefix: &Prefix) {
         if !self.is_prefix_requested(prefix) {
             self.renew_filter_prefix(now, prefix);
@@ -204,8 +212,7 @@ impl Router {
 
     pub(super) fn handle_filter_timeout(&mut self, now: Timestamp) {
         if let Some((version, _)) = self.filter.partial_answer.take_if(|(_, deadline)| *deadline <= now) {
-            self.filter.answered_version = self.filter.answered_version.max(version);
-            self.has_edge_changes = true;
+            self.raise_usable_version(version);
         }
         if self.filter.sweep_deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.events.push_back(RoutingEvent::FilterSweepDue);
@@ -225,32 +232,43 @@ impl Router {
         // The answer of a neighbour with the whole table stands for those that reach the same origins.
         let tables = iter_servers()
             .filter_map(|(version, digest)| Some((version, digest.filter(|digest| !digest.is_stub)?)));
-        let partial_version = tables.max_by_key(|(version, _)| *version).map_or(0, |(version, best)| {
-            let others = iter_servers()
-                .filter(|(_, digest)| digest.is_some_and(|digest| digest.reachability != best.reachability));
-            others.map(|(version, _)| version).fold(version.min(filter.version), u64::min)
-        });
-        filter.partial_answer.take_if(|(version, _)| *version <= filter.answered_version);
-        if partial_version > filter.answered_version {
-            filter.partial_answer.get_or_insert((partial_version, now + MARKER_TIMEOUT));
+        let Some((version, best)) = tables.max_by_key(|(version, _)| *version) else { return };
+        let version = version.min(filter.version);
+        let others = iter_servers()
+            .filter(|(_, digest)| digest.is_some_and(|digest| digest.reachability != best.reachability));
+        let partial_version =
+            others.map(|(version, _)| version).fold(version.min(filter.usable_version), u64::min);
+        filter.answered_version = filter.answered_version.max(partial_version);
+        if version > filter.usable_version {
+            filter.partial_answer.get_or_insert((version, now + MARKER_TIMEOUT));
         }
     }
 
-    /// An answer counts once no claims are outstanding.
-    pub(super) fn update_resolved_version(&mut self) {
-        if self.filter.resolved_version < self.filter.answered_version && self.claims_request_count == 0 {
+    /// An answer counts once no claims are outstanding. Returns whether one does now.
+    pub(super) fn update_resolved_version(&mut self) -> bool {
+        let is_resolved =
+            self.filter.resolved_version < self.filter.answered_version && self.claims_request_count == 0;
+        if is_resolved {
             self.filter.resolved_version = self.filter.answered_version;
-            self.events.push_back(RoutingEvent::FilterResolved);
-            self.has_edge_changes = true;
+            self.raise_usable_version(self.filter.resolved_version);
         }
+        is_resolved
+    }
+
+    fn raise_usable_version(&mut self, version: u64) {
+        let filter = &mut self.filter;
+        filter.usable_version = filter.usable_version.max(version);
+        filter.partial_answer.take_if(|(version, _)| *version <= filter.usable_version);
+        self.events.push_back(RoutingEvent::FilterAnswered);
+        self.has_edge_changes = true;
     }
 
     /// Returns whether no client can use `origin` yet, because its answer is incomplete.
     pub(super) fn is_origin_unresolved(&self, origin: OriginIndex) -> bool {
         let claims = self.origins[origin].claims.get_prefixes();
         let mut entries = claims.iter().flat_map(|claim| iter_overlapping(&self.filter.entries, claim));
-        self.filter.resolved_version < self.filter.version
-            && entries.all(|entry| entry.version > self.filter.resolved_version)
+        self.filter.usable_version < self.filter.version
+            && entries.all(|entry| entry.version > self.filter.usable_version)
     }
 
     /// Returns whether this relay is an edge, and its filter overlaps no claim of `origin`.

@@ -80,8 +80,8 @@ pub enum RoutingEvent {
     OriginForgotten { origin: OriginId },
     /// `session` asks for `seqno` in order to use this relay as a secondary upstream. See [`Router::grant_seqno`].
     SeqnoRequested { origin: OriginId, session: SessionId, seqno: u32 },
-    /// The result of [`Router::is_prefix_resolved`] has become true for some prefixes.
-    FilterResolved,
+    /// The result of [`Router::is_prefix_usable`] or [`Router::is_prefix_resolved`] has become true for some prefixes.
+    FilterAnswered,
     /// The owner is to call [`Router::sweep_filter`].
     FilterSweepDue,
     /// The edge on `session` has added `prefix` to its filter. The marker follows.

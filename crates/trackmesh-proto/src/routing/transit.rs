@@ -159,7 +159,10 @@ impl Router {
         if self.is_edge && self.has_edge_changes {
             self.update_answered_version(now);
         }
-        self.update_resolved_version();
+        if self.update_resolved_version() {
+            // A later version may have its first answer.
+            self.update_answered_version(now);
+        }
         if std::mem::take(&mut self.has_edge_changes) {
             self.update_isolation(now);
             self.update_digests(now);

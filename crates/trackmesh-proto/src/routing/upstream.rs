@@ -19,6 +19,8 @@ pub const STALL_RETURN_DELAY: Duration = Duration::from_secs(60);
 /// How long an equal-cost upstream is kept after an outage. A move interrupts the backlog, and starts it
 /// again with a small congestion window (`journal/catch-up.md`).
 pub const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
+/// How often a move that waits for the end of the demand is tried again.
+const DEMAND_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Moves away from a working upstream are spread over this many batches.
 const REBALANCE_BATCH_COUNT: u64 = 8;
 const REBALANCE_BATCH_INTERVAL: Duration = Duration::from_millis(125);
@@ -116,13 +118,24 @@ impl Router {
         }
     }
 
-    pub(super) fn handle_origin_timer(&mut self, now: Timestamp, origin: OriginIndex, timer: OriginTimer) {
+    pub(super) fn handle_origin_timer(
+        &mut self,
+        now: Timestamp,
+        origin: OriginIndex,
+        timer: OriginTimer,
+        has_demand: impl Fn(OriginId) -> bool,
+    ) {
         match (timer, self.origins[origin].next_hop) {
             (OriginTimer::Forget, _) if self.is_origin_referenced(origin) => {}
             (OriginTimer::Forget, _) => return self.forget_origin(now, origin),
             (OriginTimer::Hold, _) => return self.select_path(now, origin, None),
             // The stable time moved while the timer ran.
             (OriginTimer::Rebalance, Some(next_hop)) if now < self.compute_stable_time(origin, next_hop) => {}
+            (OriginTimer::Rebalance, Some(next_hop))
+                if self.is_late_path(now, origin, next_hop) && has_demand(self.origins[origin].id) =>
+            {
+                return self.origins.start_timer(origin, timer, now + DEMAND_CHECK_INTERVAL);
+            }
             (_, Some(next_hop)) => {
                 let is_rebalance = timer == OriginTimer::Rebalance;
                 self.counters.increment(if is_rebalance {
@@ -138,6 +151,14 @@ impl Router {
             }
         }
         self.update_upstream(now, origin);
+    }
+
+    /// Returns whether `next_hop` is no better than the upstream, and has only been slower to advertise a new `origin`.
+    fn is_late_path(&self, now: Timestamp, origin: OriginIndex, next_hop: NeighbourIndex) -> bool {
+        let state = &self.origins[origin];
+        self.neighbours[next_hop].usable_since < state.discovered_at
+            && now < state.discovered_at + STALL_RETURN_DELAY
+            && matches!(state.upstream, UpstreamState::Neighbour(current) if self.is_equal_cost(origin, current))
     }
 
     pub(super) fn compute_min_uptime_end(&self, neighbour: NeighbourIndex) -> Timestamp {

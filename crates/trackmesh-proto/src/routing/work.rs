@@ -6,8 +6,8 @@ use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::OriginIndex;
 use super::upstream::UpstreamState;
 use super::{IDLE_QUEUE_CAPACITY, Router};
-use crate::Timestamp;
 use crate::budget::{Work, WorkBudget};
+use crate::{OriginId, Timestamp};
 
 /// What a stale origin needs. Each includes the previous one.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -54,8 +54,13 @@ impl Router {
     }
 
     /// Runs one step of a filter's answer, updates one stale origin, or handles one expired timer of an origin.
-    /// Returns false if there is no such work.
-    pub fn run_step(&mut self, now: Timestamp, budget: &mut WorkBudget) -> bool {
+    /// Returns false if there is no such work. `has_demand` tells whether this relay requests records of an origin.
+    pub fn run_step(
+        &mut self,
+        now: Timestamp,
+        budget: &mut WorkBudget,
+        has_demand: impl Fn(OriginId) -> bool,
+    ) -> bool {
         // A viewer waits for each answer.
         if self.run_matcher_step(budget) {
             budget.spend(Work::Visit, 1);
@@ -76,7 +81,7 @@ impl Router {
                 self.update_synced_neighbours();
             }
         } else if let Some((origin, timer)) = self.origins.pop_expired_timer(self.timeout_time) {
-            self.handle_origin_timer(now, origin, timer);
+            self.handle_origin_timer(now, origin, timer, has_demand);
         } else if !self.finish_hold_down(self.timeout_time) {
             return false;
         }

@@ -135,6 +135,48 @@ fn filter_adds_one_round_trip_to_the_first_join_of_a_match_and_a_frozen_hub_10_m
     assert_at_most("time beside a frozen hub", measure_join(world, "/league/match-1"), first + millis(11));
 }
 
+/// The frozen hub's last digest lacks the newest origin, so it may reach others that its partner does not.
+#[test]
+fn frozen_hub_with_other_origins_delays_only_the_end_of_a_listing() {
+    let world = &mut World::new(1);
+    let Region { hubs, edges, .. } = Region::start(world);
+    let subscriber = world.add_subscriber("viewer", &edges[..1]);
+    world.run_for(seconds(1));
+    world.pause_node(hubs[0]);
+    add_camera(world, &hubs[1..], "/studio");
+    world.run_for(millis(100));
+    request_interest(world, subscriber, &["/league/match-1"]);
+    let count_starts_and_syncs = |world: &mut World, duration| {
+        let observations = collect_observations(world, duration);
+        [
+            count_events(&observations, subscriber, |event| matches!(event, Event::TrackStarted { .. })),
+            count_events(&observations, subscriber, |event| matches!(event, Event::Synced { .. })),
+        ]
+    };
+    assert_eq!(count_starts_and_syncs(world, millis(50)), [1, 0]);
+    world.resume_node(hubs[0]);
+    assert_eq!(count_starts_and_syncs(world, millis(50)), [0, 1]);
+}
+
+#[test]
+fn late_answer_of_an_equal_hub_moves_no_origin_while_it_has_demand() {
+    let world = &mut World::new(1);
+    let Region { hubs, edges, .. } = Region::start(world);
+    let subscriber = world.add_subscriber("viewer", &edges[..1]);
+    world.run_for(seconds(5));
+    let count_moves = |world: &World| world.get_metrics(edges[0]).counters["upstream_rebalances"];
+    let initial_count = count_moves(world);
+    world.pause_node(hubs[0]);
+    request_interest(world, subscriber, &["/league"]);
+    world.run_for(millis(100));
+    world.resume_node(hubs[0]);
+    world.run_for(seconds(10));
+    assert_eq!(count_moves(world), initial_count);
+    request_interest(world, subscriber, &[]);
+    world.run_for(seconds(2));
+    assert!(count_moves(world) > initial_count, "no origin has moved to the late hub");
+}
+
 #[test]
 fn track_that_begins_around_its_request_is_delivered_from_its_first_group() {
     run_cases([0, 1, 3, 5, 8, 500, 100_000].map(millis), |simulation, &delay| {

@@ -37,6 +37,8 @@ pub(super) struct ClientDemand {
     /// The clients whose next addition waits for the answer to the router's filter (R10), with their entries in
     /// `InboundState::unresolved_demand`.
     unresolved_clients: BTreeMap<Slot, Vec<Prefix>>,
+    /// Those of `prefixes` for which some neighbour has yet to answer the filter.
+    unresolved_prefixes: BTreeSet<Prefix>,
 }
 
 #[derive(Debug, Default)]
@@ -73,8 +75,15 @@ impl ClientDemand {
     }
 
     /// Continues the expansions that have waited for the router's filter.
-    pub fn wake_unresolved_clients(&self, context: &mut Context) {
+    pub fn handle_filter_answer(&mut self, context: &mut Context, router: &Router) {
+        context.budget.spend(Work::Visit, self.unresolved_prefixes.len());
+        self.unresolved_prefixes.retain(|prefix| !router.is_prefix_resolved(prefix));
         self.unresolved_clients.keys().for_each(|slot| context.schedule_work(Timer::ClientDemand(*slot)));
+    }
+
+    /// Returns whether a neighbour may yet name another origin for the expanded `prefix`.
+    pub fn is_prefix_unresolved(&self, prefix: &Prefix) -> bool {
+        self.unresolved_prefixes.contains(prefix)
     }
 
     /// Returns the first prefix of any client in `paths`.
@@ -166,7 +175,7 @@ impl ClientDemand {
             }
             let client_count = self.prefixes.get(&prefix).map_or(0, |entry| entry.client_count.get());
             let scopes = match (change, client_count) {
-                (Change::Add, 0) if !router.is_prefix_resolved(&prefix) => return Expansion::Unresolved,
+                (Change::Add, 0) if !router.is_prefix_usable(&prefix) => return Expansion::Unresolved,
                 (Change::Add, 0) => router
                     .find_origins(&prefix)
                     .into_iter()
@@ -191,13 +200,15 @@ impl ClientDemand {
             scopes.iter().for_each(|scope| inbound_state.change_demand(context, *scope, &prefix, change));
             match (change, client_count) {
                 (Change::Add, 0) => {
-                    _ = self
-                        .prefixes
-                        .insert(prefix.clone(), ClientPrefix { client_count: SharedCount::new(1), scopes })
+                    self.unresolved_prefixes
+                        .extend((!router.is_prefix_resolved(&prefix)).then(|| prefix.clone()));
+                    self.prefixes
+                        .insert(prefix.clone(), ClientPrefix { client_count: SharedCount::new(1), scopes });
                 }
                 (Change::Remove, 1) => {
                     self.prefixes.remove(&prefix);
                     self.priority_prefixes.remove(&prefix);
+                    self.unresolved_prefixes.remove(&prefix);
                 }
                 _ => self.prefixes[&prefix].client_count.apply_change(change),
             }

@@ -5,12 +5,14 @@ use std::ops::Range;
 use super::Forwarder;
 use crate::Prefix;
 use crate::context::Context;
+use crate::routing::Router;
 use crate::slot::Slot;
 
 impl Forwarder {
-    /// Continues the expansions that have waited for the router's filter.
-    pub fn wake_unresolved_clients(&mut self, context: &mut Context) {
-        self.client_demands.values().for_each(|demand| demand.wake_unresolved_clients(context));
+    /// Continues the expansions and listings that have waited for the router's filter.
+    pub fn handle_filter_answer(&mut self, context: &mut Context, router: &Router) {
+        self.client_demands.values_mut().for_each(|demand| demand.handle_filter_answer(context, router));
+        self.release_listings(context, self.inbound_state.local_origin.into(), &Prefix::root());
     }
 
     /// Returns the first prefix in `paths` of any client, or of the watch on local tracks.

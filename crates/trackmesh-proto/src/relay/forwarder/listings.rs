@@ -190,7 +190,10 @@ impl Forwarder {
         });
         context.budget.spend(Work::Visit, 1);
         let awaited_scope = unsynced_scope.or_else(|| match client_demand? {
-            _ if key.slot != Slot::LOCAL && self.listing_waits.is_starting() => {
+            demand
+                if key.slot != Slot::LOCAL && self.listing_waits.is_starting()
+                    || demand.is_prefix_unresolved(&key.prefix) =>
+            {
                 Some(self.inbound_state.local_origin.into())
             }
             demand => demand.find_unexpanded_scope(context, &key.prefix),

@@ -209,7 +209,7 @@ impl Network {
         }
         update(&mut node.router, self.now);
         let mut budget = WorkBudget::with_steps(Work::Visit, self.max_step_count.unwrap_or(1 << 30));
-        while budget.has_capacity() && node.router.run_step(self.now, &mut budget) {}
+        while budget.has_capacity() && node.router.run_step(self.now, &mut budget, |_| false) {}
         node.router.reconcile_edges(self.now);
         node.next_step_at = self.now + from_millis((!budget.has_capacity()).into());
         while let Some(event) = node.router.poll_event() {

@@ -29,7 +29,7 @@ fn build_router() -> Router {
 
 fn run_timeout(router: &mut Router, now: Timestamp) {
     router.handle_timeout(now);
-    while router.run_step(now, &mut WorkBudget::default()) {}
+    while router.run_step(now, &mut WorkBudget::default(), |_| false) {}
     router.reconcile_edges(now);
 }
 
