@@ -75,6 +75,6 @@ pub use source::{DEFAULT_PRIORITY, Source, SourceHistory, check_source_priority}
 pub use store::CacheShortfall;
 pub use subscriber::{
     EndReason, Event, FetchError, Frame, Gap, ListingEvent, PrefixGapReason, SourceState, SubscriberCore,
-    WatcherCore,
+    SwitchError, WatcherCore,
 };
 pub use time::Timestamp;

@@ -25,6 +25,9 @@ struct Arguments {
     /// Give each relay this many workers, between which its sessions move at random.
     #[arg(long, default_value_t = 0, conflicts_with = "load")]
     workers: usize,
+    /// Add switches between tracks, at group boundaries.
+    #[arg(long, conflicts_with_all = ["dense", "storm", "load"])]
+    switches: bool,
     /// Run the scenario in this file instead of a seed.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["seed", "dense", "storm", "count", "counters", "digests"])]
     load: Option<PathBuf>,
@@ -53,6 +56,7 @@ impl Arguments {
         let generate = match (self.dense, self.storm) {
             (true, _) => Scenario::generate_dense,
             (_, true) => Scenario::generate_storm,
+            _ if self.switches => Scenario::generate_switches,
             _ => Scenario::generate,
         };
         Scenario { worker_count: self.workers, ..generate(seed) }

@@ -89,6 +89,10 @@ fn count_coverage(scenario: &Scenario, simulation: &Simulation) -> Counters {
                 add_count("event", "resumed_in_group", 1)
             }
             Observation::Subscriber(Event::EditApplied { .. }) => add_count("event", "edit_applied", 1),
+            Observation::Subscriber(Event::Switched { .. }) => add_count("event", "switched", 1),
+            Observation::Subscriber(Event::SwitchFailed { error, .. }) => {
+                add_count("switch_failed", error.into(), 1)
+            }
             Observation::Subscriber(Event::Frame(_)) => add_count("event", "frame", 1),
             _ => {}
         }

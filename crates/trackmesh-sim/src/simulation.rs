@@ -185,6 +185,16 @@ impl Simulation {
         }
     }
 
+    /// Asks `subscriber` to replace the prefix `from` by the track `to`.
+    pub fn switch_track(&mut self, subscriber: NodeId, from: &str, to: &str) {
+        self.world.log_line(format_args!("{} switches from {from} to {to}", self.world.get_name(subscriber)));
+        let [from_path, to_path] =
+            [from, to].map(|path| path.parse().expect("`from` and `to` are valid paths"));
+        let switch_id =
+            self.world.update_subscriber(subscriber, |core, now| core.switch_track(now, from_path, to_path));
+        self.oracle.record_switch(self.world.now(), subscriber, switch_id, [from, to]);
+    }
+
     /// Runs for `duration`, and checks progress at the end.
     pub fn run_for(&mut self, duration: Duration) -> CheckResult {
         self.run_until(self.world.now() + duration)?;

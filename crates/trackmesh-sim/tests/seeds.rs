@@ -54,6 +54,12 @@ fn fixed_dense_seeds_pass() {
 }
 
 #[test]
+fn fixed_switch_seeds_pass() {
+    let report = run_seeds(0..100, Scenario::generate_switches);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
 fn fixed_storm_seeds_pass() {
     let report = run_seeds(0..200, Scenario::generate_storm);
     assert!(report.failures.is_empty(), "{report}");

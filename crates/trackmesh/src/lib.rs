@@ -60,7 +60,7 @@ pub use trackmesh_proto::{CacheShortfall, PublisherHealth};
 pub use trackmesh_proto::{
     CloseCode, CloseReason, DEFAULT_PRIORITY, EndReason, Epoch, Event, FetchError, Frame, Gap, GapReason,
     Limits, ListingEvent, Path, PathError, Prefix, PrefixGapReason, PrefixSet, PublishError, Source,
-    SourceState, Timers, TokenSizeError, TrackHandle, TrackOptions,
+    SourceState, SwitchError, Timers, TokenSizeError, TrackHandle, TrackOptions,
 };
 pub use trackmesh_transport::{TlsConfig, TlsError};
 pub use watcher::{Watcher, WatcherHandle};

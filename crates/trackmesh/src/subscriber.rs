@@ -106,6 +106,16 @@ impl SubscriberHandle {
         self.modify_interest(|prefixes| _ = prefixes.remove_within(prefix))
     }
 
+    /// Replaces the prefix `from` by the track `to` when that next starts a group, such as to change the rendition.
+    /// `from` runs until then, and no cached frame of `to` is delivered. Returns the `switch_id` of the one
+    /// [`Event::Switched`] or [`Event::SwitchFailed`] that answers it.
+    ///
+    /// An edit cancels the switch unless it keeps `from` and does not overlap `to`. A raw edit always does.
+    /// Like [`set_interest`](Self::set_interest), it ends [`set_granted_interest`](Self::set_granted_interest).
+    pub fn switch_track(&self, from: Prefix, to: Path) -> u64 {
+        self.shared.update_source(|core, now| core.switch_track(now, from, to))
+    }
+
     /// Sends an edit unchecked. An invalid one ends in [`Error::Refused`]. Returns the `edit_id`.
     pub fn request_raw_edit(&self, remove: Vec<Prefix>, add: Vec<Prefix>) -> u64 {
         self.shared.update_source(|core, now| core.request_raw_edit(now, remove, add))
@@ -135,9 +145,9 @@ impl SubscriberHandle {
         self.shared.lock().role.source.list_epochs(track)
     }
 
-    /// Returns the interest set after all requested edits.
+    /// Returns the interest set after all requested edits and all completed switches.
     pub fn get_requested_interest(&self) -> PrefixSet {
-        self.shared.lock().role.source.get_requested_interest().clone()
+        self.shared.lock().role.source.build_editable_interest()
     }
 
     /// Returns the least `max_client_prefixes` of the connected relays, or `None` without a session.
@@ -168,7 +178,7 @@ impl SubscriberHandle {
 
     fn modify_interest(&self, modify: impl FnOnce(&mut PrefixSet)) -> u64 {
         self.shared.update_source(|core, now| {
-            let mut prefixes = core.get_requested_interest().clone();
+            let mut prefixes = core.build_editable_interest();
             modify(&mut prefixes);
             core.set_interest(now, prefixes)
         })
@@ -196,7 +206,9 @@ impl EventSource for SubscriberCore {
             Event::Fetched { result: Ok(frames), .. } => {
                 frames.iter().map(|frame| size_of_val(frame) + frame.payload.len()).sum()
             }
-            Event::EditApplied { prefixes, .. } => prefixes.len() * size_of::<Prefix>(),
+            Event::EditApplied { prefixes, .. } | Event::Switched { prefixes, .. } => {
+                prefixes.len() * size_of::<Prefix>()
+            }
             _ => 0,
         }
     }

@@ -196,7 +196,9 @@ impl SubscriberThread {
             }
             // The checker counts an interruption up to the next frame.
             Event::TrackResumed { .. } => return,
-            Event::Fetched { .. } => unreachable!("the replayer requests no group"),
+            Event::Fetched { .. } | Event::Switched { .. } | Event::SwitchFailed { .. } => {
+                unreachable!("the replayer requests no group and no switch")
+            }
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         };
         if !matches!(event, checker::Event::Frame { .. }) {

@@ -175,3 +175,47 @@ fn stops_sends_on_every_link_within_two_seconds() {
         assert_eq!((later.frame_count, later.route_count), (at_deadline.frame_count, 0));
     }
 }
+
+#[test]
+fn switches_tracks_at_a_group_boundary() {
+    let [origin, edge] = crate::harness::start_chain();
+    let (old, new) = ("/cam/hd", "/cam/sd");
+    let mut publisher = crate::harness::JsonPublisher::spawn(&[&origin], &[]);
+    [old, new].iter().for_each(|track| publisher.write_frame(track, true, b"key"));
+    JsonSubscriber::spawn(&[&edge], &["/cam"]).wait_for_frames(&[old, new]);
+    let mut subscriber = JsonSubscriber::spawn(&[&edge], &[old]);
+    subscriber.wait_for_frames(&[old]);
+
+    subscriber.write_record(&json!({"type": "switch", "from": old, "to": "/cam/missing"}));
+    let failure = subscriber.wait_for_event("switch_failed");
+    assert_eq!((&failure["switch_id"], &failure["reason"]), (&json!(1), &json!("not_found")));
+
+    subscriber.write_record(&json!({"type": "switch", "from": old, "to": new}));
+    subscriber.request_interest(&[old, "/other"]);
+    let edit = subscriber.wait_for_event("edit_applied");
+    assert_eq!((&edit["edit_id"], &edit["prefixes"]), (&json!(2), &json!([old, "/other"])));
+    publisher.write_frame(new, false, b"delta");
+    publisher.write_frame(old, false, b"delta");
+    assert_eq!(subscriber.wait_for_event("frame")["track"], old);
+    // The first group may be the one that was open when the relay's request reached the publisher.
+    let mut events = Vec::new();
+    while events.is_empty() {
+        publisher.write_frame(new, true, b"key");
+        publisher.write_frame(old, false, b"delta");
+        let event =
+            std::iter::repeat_with(|| subscriber.receive_event()).find(|event| event["event"] != "synced");
+        events.extend(event.filter(|event| event["track"] != old));
+    }
+
+    events.extend([(); 3].map(|()| subscriber.receive_event()));
+    let summary = events.iter().map(|event| json!([event["event"], event["track"], event["frame"]]));
+    let expected = json!([
+        ["switched", null, null],
+        ["track_ended", old, null],
+        ["track_started", new, 0],
+        ["frame", new, 0]
+    ]);
+    assert_eq!(serde_json::Value::from_iter(summary), expected);
+    assert_eq!(events[0]["prefixes"], json!([new, "/other"]));
+    assert_ne!(events[3]["group"], 0);
+}

@@ -413,6 +413,8 @@ impl Egress {
             Event::Synced { .. }
             | Event::TrackResumed { .. }
             | Event::TrackSkipped { .. }
+            | Event::Switched { .. }
+            | Event::SwitchFailed { .. }
             | Event::PrefixGap { .. } => {}
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Epoch, FetchError, GapReason, Path, Prefix, PrefixSet, Source, SourceState};
+use crate::{Epoch, FetchError, GapReason, Path, Prefix, PrefixSet, Source, SourceState, SwitchError};
 
 /// One event of a subscriber. While a path stays covered, no frame arrives twice.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -16,6 +16,23 @@ pub enum Event {
     EditApplied {
         edit_id: Option<u64>,
         prefixes: PrefixSet,
+    },
+    /// `to` has replaced `from` in the interest set, which is now `prefixes`. The next events are the end of `from` if it
+    /// had started, the start of `to`, and the first frame of its new group.
+    #[non_exhaustive]
+    Switched {
+        switch_id: u64,
+        from: Path,
+        to: Path,
+        prefixes: PrefixSet,
+    },
+    /// A switch has ended without an effect, so `from` continues.
+    #[non_exhaustive]
+    SwitchFailed {
+        switch_id: u64,
+        from: Path,
+        to: Path,
+        error: SwitchError,
     },
     /// Every track that was live within `prefix` when it was added has been announced.
     #[non_exhaustive]

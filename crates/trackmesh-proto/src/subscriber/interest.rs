@@ -44,11 +44,15 @@ struct SessionInterest {
 
 impl Interest {
     pub fn push_request(&mut self, now: Timestamp, edit: Edit) -> u64 {
+        self.last_edit_id += 1;
+        self.push_numbered_request(now, self.last_edit_id, edit);
+        self.last_edit_id
+    }
+
+    pub fn push_numbered_request(&mut self, now: Timestamp, edit_id: u64, edit: Edit) {
         // An invalid raw edit changes nothing here, and goes to the relay to be refused.
         self.requested.apply_edit(&edit.remove, &edit.add).ok();
-        self.last_edit_id += 1;
-        self.requests.push_back(Request { edit_id: Some(self.last_edit_id), requested_at: now, edit });
-        self.last_edit_id
+        self.requests.push_back(Request { edit_id: Some(edit_id), requested_at: now, edit });
     }
 
     pub fn has_edits_in_flight(&self, slot: Slot) -> bool {

@@ -16,6 +16,7 @@ mod source_selector;
 mod source_states;
 mod subscriptions;
 mod tombstones;
+mod track_switch;
 mod watcher;
 
 pub use self::event::{EndReason, Event, Frame, Gap, ListingEvent, PrefixGapReason};
@@ -23,9 +24,12 @@ pub use self::group_fetches::FetchError;
 use self::role::Receiver;
 pub use self::source_states::SourceState;
 use self::subscriptions::Subscriber;
+pub use self::track_switch::SwitchError;
+use self::track_switch::SwitchFilter;
 pub use self::watcher::WatcherCore;
 use crate::cache::prefetch;
 use crate::client::{TokenSizeError, check_token};
+use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::status::{Metrics, SessionStatus};
 use crate::timer::Timer;
@@ -37,6 +41,18 @@ pub struct SubscriberCore(Engine<Receiver<Subscriber>>);
 
 implement_endpoint!(SubscriberCore);
 
+/// Calls `update` if a switch is in progress. The edits that result precede any later one.
+fn update_switches(
+    client: &mut Receiver<Subscriber>,
+    context: &mut Context,
+    update: impl FnOnce(&mut SwitchFilter),
+) {
+    if let Some(filter) = &mut client.get_consumer_mut().switch_filter {
+        update(filter);
+        client.advance_switches(context);
+    }
+}
+
 impl SubscriberCore {
     pub fn new(now: Timestamp, config: ClientConfig) -> Self {
         let (rewind, mut engine) =
@@ -46,18 +62,50 @@ impl SubscriberCore {
     }
 
     /// Replaces the interest set. Returns the `edit_id` of the matching `EditApplied`.
-    pub fn set_interest(&mut self, now: Timestamp, prefixes: PrefixSet) -> u64 {
-        self.0.update(now, |client, node| client.set_interest(&mut node.context, &prefixes))
+    pub fn set_interest(&mut self, now: Timestamp, mut prefixes: PrefixSet) -> u64 {
+        self.0.update(now, |client, node| {
+            update_switches(client, &mut node.context, |filter| filter.merge_interest(&mut prefixes));
+            client.set_interest(&mut node.context, &prefixes)
+        })
+    }
+
+    /// Replaces the prefix `from` by the track `to` when that next starts a group. Returns the `switch_id` of the
+    /// matching `Switched` or `SwitchFailed`.
+    pub fn switch_track(&mut self, now: Timestamp, from: Path, to: Path) -> u64 {
+        self.0.update(now, |client, node| {
+            update_switches(client, &mut node.context, |filter| filter.cancel_switch_from(&from));
+            // A cancellation without a session has ended tracks at once.
+            client.advance_switches(&mut node.context);
+            let (requested, max_prefixes) =
+                (client.get_requested_interest().clone(), client.client.get_max_prefixes());
+            let (subscriber, inbound_tracks) = client.get_consumer_and_inbound_tracks();
+            subscriber.last_switch_id += 1;
+            let (switch_id, old_epochs) =
+                (subscriber.last_switch_id, subscriber.list_started_epochs(inbound_tracks, &from));
+            let filter = subscriber.get_switch_filter();
+            filter.start_switch(
+                node.context.now,
+                switch_id,
+                [from, to],
+                old_epochs,
+                (&requested, max_prefixes),
+            );
+            switch_id
+        })
     }
 
     /// Requests the part of `prefixes` that the last renewed token grants, and again after each renewal.
     pub fn set_granted_interest(&mut self, now: Timestamp, prefixes: PrefixSet) {
-        self.0.update(now, |client, node| client.set_granted_interest(&mut node.context, prefixes));
+        self.0.update(now, |client, node| {
+            update_switches(client, &mut node.context, SwitchFilter::cancel_all_switches);
+            client.set_granted_interest(&mut node.context, prefixes)
+        });
     }
 
     /// Sends an edit to the relay unchecked. Returns the `edit_id` of the matching `EditApplied`.
     pub fn request_raw_edit(&mut self, now: Timestamp, remove: Vec<Prefix>, add: Vec<Prefix>) -> u64 {
         self.0.update(now, |client, node| {
+            update_switches(client, &mut node.context, SwitchFilter::cancel_all_switches);
             client.request_edit(&mut node.context, Edit { remove, add, ..Edit::new(Scope::ANY) })
         })
     }
@@ -105,9 +153,21 @@ impl SubscriberCore {
             .collect()
     }
 
-    /// Returns the interest set after all requested edits.
+    /// Returns the interest set after all requested edits. It also has the new track of each pending switch.
     pub fn get_requested_interest(&self) -> &PrefixSet {
         self.0.role.get_requested_interest()
+    }
+
+    /// Returns the interest set after all requested edits and all completed switches, which a further edit may modify.
+    pub fn build_editable_interest(&self) -> PrefixSet {
+        let mut prefixes = self.0.role.get_requested_interest().clone();
+        self.0
+            .role
+            .get_consumer()
+            .switch_filter
+            .iter()
+            .for_each(|filter| filter.remove_pending_tracks(&mut prefixes));
+        prefixes
     }
 
     /// Returns the least `max_client_prefixes` of the connected relays.
@@ -130,7 +190,7 @@ impl SubscriberCore {
     /// Returns the oldest unread event. It only pops a queue, so it needs no other driver step.
     #[inline]
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.0.role.get_consumer_mut().queue.pop_event()
+        self.0.role.get_consumer_mut().pop_event()
     }
 
     /// Starts to load what the next input needs into the CPU cache, and changes nothing. With thousands of subscribers on a

@@ -3,13 +3,14 @@
 use crate::InterestClass;
 use crate::Scope;
 use crate::wire::{Chunk, QueryBody};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::first_dials::FirstDials;
 use super::inbound_tracks::{FeedEvent, InboundTracks};
 use super::interest::{Interest, Request};
 use super::lost_relays::LostRelays;
 use super::recalls::Recalls;
+use super::track_switch::{INTERNAL_EDIT_ID, SwitchFilter};
 use crate::batch::Batch;
 use crate::budget::Work;
 use crate::client::{Client, LagSample, Overload, OverloadReport};
@@ -29,6 +30,12 @@ use crate::{ClientConfig, CloseReason, GapReason, PeerKind, Prefix, PrefixSet, S
 pub(super) trait Consumer: Default {
     /// The class of the interest set.
     const CLASS: InterestClass;
+
+    /// Returns the filter of the switches in progress, and the events that have yet to pass it.
+    #[inline]
+    fn find_switch_filter(&mut self) -> Option<(&mut SwitchFilter, &mut VecDeque<crate::Event>)> {
+        None
+    }
 
     /// `request` is in force, and `interest` is the resulting set.
     fn handle_applied(
@@ -143,6 +150,10 @@ impl<C: Consumer> Receiver<C> {
         )
     }
 
+    pub fn get_consumer(&self) -> &C {
+        &self.consumer
+    }
+
     #[inline]
     pub fn get_consumer_mut(&mut self) -> &mut C {
         &mut self.consumer
@@ -171,6 +182,25 @@ impl<C: Consumer> Receiver<C> {
     pub fn set_interest(&mut self, context: &mut Context, prefixes: &PrefixSet) -> u64 {
         self.interest.target = None;
         self.request_edit(context, Edit::between(Scope::ANY, &self.interest.requested, prefixes))
+    }
+
+    /// Filters the new events, and requests the edits that switches need. Returns whether there were any such edits.
+    #[inline]
+    pub fn advance_switches(&mut self, context: &mut Context) -> bool {
+        let Some((filter, events)) = self.consumer.find_switch_filter() else { return false };
+        filter.filter_events(context.now, events, &self.interest.requested, &self.inbound_tracks);
+        if self.unfinished_cut.is_none() {
+            filter.forget_removed_prefixes();
+        }
+        let mut has_edits = false;
+        while let Some(edit) = filter.poll_edit(&self.interest.requested) {
+            self.interest.push_numbered_request(context.now, INTERNAL_EDIT_ID, edit);
+            (self.interest.target, has_edits) = (None, true);
+        }
+        if has_edits {
+            self.advance_requests(context);
+        }
+        has_edits
     }
 
     pub fn set_granted_interest(&mut self, context: &mut Context, prefixes: PrefixSet) {
@@ -568,6 +598,9 @@ impl<C: Consumer> Role for Receiver<C> {
         }
         if self.recalls.has_changes() {
             self.send_recalls(context, &node.sessions);
+        }
+        if self.advance_switches(context) {
+            self.process_events(node);
         }
     }
 

@@ -11,6 +11,7 @@ impl SubscriberModel {
     /// Checks that every edit and every record from before `horizon` has taken effect.
     pub fn check_progress(&self, context: &Context, horizon: Timestamp) -> CheckResult {
         self.check_uncovered_tracks_ended()?;
+        self.check_switches_end(horizon)?;
         let edit = self.pending_edits.front().filter(|(requested_at, _)| *requested_at <= horizon);
         ensure!(edit.is_none(), "edit is not applied", "{edit:?}");
         for (prefix, added_at) in &self.prefixes {

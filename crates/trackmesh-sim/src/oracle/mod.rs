@@ -24,6 +24,7 @@ mod replacement;
 mod selection;
 mod source;
 mod subscriber;
+mod track_switch;
 mod traffic;
 mod watcher;
 
@@ -165,12 +166,38 @@ impl Oracle {
 
     /// Records that `subscriber` has requested the union of `prefixes`.
     pub fn record_edit(&mut self, now: Timestamp, subscriber: NodeId, prefixes: &[impl AsRef<str>]) {
-        let prefixes = remove_nested(prefixes);
-        if let Some(monitor) = &mut self.traffic_monitor {
-            monitor.record_interest(now, subscriber, prefixes.clone());
-        }
         let model = self.subscribers.entry(subscriber).or_insert_with(|| SubscriberModel::new(subscriber));
-        model.pending_edits.push_back((now, prefixes));
+        model.pending_edits.push_back((now, remove_nested(prefixes)));
+        model.mark_contradicted_switches();
+        self.record_demand(now, subscriber);
+    }
+
+    /// Records that `subscriber` has requested a switch.
+    pub fn record_switch(
+        &mut self,
+        now: Timestamp,
+        subscriber: NodeId,
+        switch_id: u64,
+        [from, to]: [&str; 2],
+    ) {
+        let model = self.subscribers.entry(subscriber).or_insert_with(|| SubscriberModel::new(subscriber));
+        model.request_switch(now, switch_id, from, to);
+        self.record_demand(now, subscriber);
+    }
+
+    /// Returns the set of `subscriber` after all requested edits and all completed switches.
+    pub fn get_requested_prefixes(&self, subscriber: NodeId) -> BTreeSet<String> {
+        self.subscribers.get(&subscriber).map(SubscriberModel::get_requested_prefixes).unwrap_or_default()
+    }
+
+    pub fn has_pending_switches(&self) -> bool {
+        self.subscribers.values().any(|model| !model.switches.is_empty())
+    }
+
+    fn record_demand(&mut self, now: Timestamp, subscriber: NodeId) {
+        if let Some(monitor) = &mut self.traffic_monitor {
+            monitor.record_interest(now, subscriber, self.subscribers[&subscriber].build_demand());
+        }
     }
 
     /// Records that `watcher` has requested the union of `prefixes`.
@@ -195,11 +222,14 @@ impl Oracle {
         }
         let (now, context) = (world.now(), build_context!(self, world));
         match observation {
-            Observation::Subscriber(event) => self
-                .subscribers
-                .entry(node)
-                .or_insert_with(|| SubscriberModel::new(node))
-                .check_event(&context, event),
+            Observation::Subscriber(event) => {
+                let model = self.subscribers.entry(node).or_insert_with(|| SubscriberModel::new(node));
+                model.check_event(&context, event)?;
+                if matches!(event, Event::Switched { .. } | Event::SwitchFailed { .. }) {
+                    self.record_demand(now, node);
+                }
+                Ok(())
+            }
             Observation::Watcher(event) => {
                 self.watchers.entry(node).or_default().check_event(&context, event)
             }

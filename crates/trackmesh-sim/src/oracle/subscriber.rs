@@ -7,6 +7,7 @@ use trackmesh_proto::{EndReason, Epoch, Event, Frame, Gap, PrefixSet, Timestamp}
 
 use super::coverage::Coverage;
 use super::delivery::{Delivery, Track};
+use super::track_switch::SwitchRequest;
 use super::{CheckResult, Context, Position, Publication, is_within};
 use crate::NodeId;
 
@@ -28,6 +29,10 @@ pub(super) struct SubscriberModel {
     pub skipped_epochs: BTreeMap<Epoch, Skip>,
     /// The time of the last `PrefixGap` of each prefix.
     pub prefix_gaps: BTreeMap<String, Timestamp>,
+    /// The switches that await their outcome, by `switch_id`.
+    pub switches: BTreeMap<u64, SwitchRequest>,
+    /// One that has had its `Switched`, and not yet its first frame.
+    pub unstarted_switch: Option<SwitchRequest>,
 }
 
 pub(super) struct Skip {
@@ -51,6 +56,8 @@ impl SubscriberModel {
             active_epochs,
             skipped_epochs,
             prefix_gaps,
+            switches: BTreeMap::new(),
+            unstarted_switch: None,
         }
     }
 
@@ -67,10 +74,17 @@ impl SubscriberModel {
     }
 
     pub fn check_event(&mut self, context: &Context, event: &Event) -> CheckResult {
+        self.check_switch_boundary(context, event)?;
         #[deny(clippy::wildcard_enum_match_arm)]
         let (path, epoch) = match event {
             Event::EditApplied { edit_id, prefixes, .. } => {
                 return self.check_edit(context, *edit_id, prefixes);
+            }
+            Event::Switched { switch_id, prefixes, .. } => {
+                return self.check_switch(context, *switch_id, prefixes);
+            }
+            Event::SwitchFailed { switch_id, error, .. } => {
+                return self.check_switch_failure(context, *switch_id, *error);
             }
             Event::Synced { prefix, .. } => return self.check_synced(context, prefix.as_str()),
             Event::Fetched { .. } => unreachable!("a checked subscriber requests no group"),
@@ -157,7 +171,12 @@ impl SubscriberModel {
             "edit {edit_id:?} has {prefixes:?}, expected edit {} with {expected:?}",
             self.applied_edit_count
         );
-        self.coverage.replace_prefixes(requested_at.expect("checked above"), &prefixes);
+        self.apply_prefixes(context, requested_at.expect("checked above"), prefixes);
+        Ok(())
+    }
+
+    pub fn apply_prefixes(&mut self, context: &Context, requested_at: Timestamp, prefixes: BTreeSet<String>) {
+        self.coverage.replace_prefixes(requested_at, &prefixes);
         self.skipped_epochs.retain(|_, skip| self.coverage.get_start(&skip.path).is_some());
         self.deliveries.retain(|_, delivery| {
             delivery.end_reason.is_none() || self.coverage.get_start(&delivery.path).is_some()
@@ -166,7 +185,6 @@ impl SubscriberModel {
         for prefix in prefixes {
             self.prefixes.entry(prefix).or_insert(Some(context.now));
         }
-        Ok(())
     }
 
     pub fn check_uncovered_tracks_ended(&self) -> CheckResult {

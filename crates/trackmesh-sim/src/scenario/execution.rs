@@ -6,7 +6,7 @@ use super::node::Role;
 use super::topology::LINK_BYTES_PER_SECOND;
 use super::{Action, ActionKind, Fault, Profile, Scenario};
 use crate::oracle::mesh::{self, Gauges};
-use crate::oracle::{STOP_BOUND, ensure};
+use crate::oracle::{STOP_BOUND, ensure, is_within};
 use crate::{CheckResult, NodeId, Simulation, millis, seconds};
 
 /// Time for relays to connect and to close duplicate sessions.
@@ -154,9 +154,12 @@ fn check_mesh_at_rest(simulation: &mut Simulation) -> CheckResult {
     simulation.wait_until(millis(50), seconds(3), mesh::check_agreement)
 }
 
-/// Keeps the interest until each stopped epoch is named (P4). The oracle fails the run at the deadline for that.
+/// Keeps the interest until each stopped epoch is named (P4), and each switch has ended.
+/// The oracle fails the run at the deadline for that.
 fn wait_for_reports(simulation: &mut Simulation) -> CheckResult {
-    while simulation.oracle.has_unreported_epochs(&simulation.world) {
+    while simulation.oracle.has_unreported_epochs(&simulation.world)
+        || simulation.oracle.has_pending_switches()
+    {
         simulation.run_for(seconds(1))?;
     }
     Ok(())
@@ -213,7 +216,24 @@ fn run_actions(simulation: &mut Simulation, actions: &[Action]) -> CheckResult {
             ActionKind::Edit { client, prefixes } if world.is_running(*client) => {
                 simulation.set_interest(*client, &Vec::from_iter(prefixes.iter().map(String::as_str)));
             }
-            ActionKind::Publish { .. } | ActionKind::Edit { .. } => {}
+            ActionKind::Switch { client, from_index, targets } if world.is_running(*client) => {
+                let prefixes = simulation.oracle.get_requested_prefixes(*client);
+                let from = prefixes.iter().cycle().nth(*from_index).map_or("/", String::as_str);
+                let is_outside = |path: &&String| !prefixes.iter().any(|prefix| is_within(path, prefix));
+                let to = targets.iter().find(is_outside).or(targets.last()).map_or("/", String::as_str);
+                simulation.switch_track(*client, from, to);
+            }
+            ActionKind::Toggle { client, prefix } if world.is_running(*client) => {
+                let mut prefixes = simulation.oracle.get_requested_prefixes(*client);
+                if !prefixes.remove(prefix) {
+                    prefixes.insert(prefix.clone());
+                }
+                simulation.set_interest(*client, &Vec::from_iter(prefixes.iter().map(String::as_str)));
+            }
+            ActionKind::Publish { .. }
+            | ActionKind::Edit { .. }
+            | ActionKind::Switch { .. }
+            | ActionKind::Toggle { .. } => {}
         }
         simulation.check_observations()?;
         ending_tracks.retain(|(publisher, track)| {

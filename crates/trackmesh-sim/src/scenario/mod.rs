@@ -50,6 +50,18 @@ pub enum ActionKind {
         client: NodeId,
         prefixes: Vec<String>,
     },
+    /// Switches from the prefix at `from_index`, modulo their number, of the requested set. The new track is the first
+    /// of `targets` outside that set, or else the last.
+    Switch {
+        client: NodeId,
+        from_index: usize,
+        targets: Vec<String>,
+    },
+    /// Removes `prefix` from the requested set if it is there, and otherwise adds it.
+    Toggle {
+        client: NodeId,
+        prefix: String,
+    },
     /// An encoder stops writing, and keeps its sessions.
     Freeze {
         publisher: NodeId,
@@ -101,6 +113,16 @@ impl Scenario {
         let storms =
             workload::generate_edit_storms(&mut Rng::with_seed(!seed), &scenario.topology, &scenario.actions);
         scenario.actions.extend(storms);
+        scenario.actions.sort_by_key(|action| action.start);
+        scenario
+    }
+
+    /// Returns the scenario of [`Self::generate`], whose subscribers also switch between tracks.
+    pub fn generate_switches(seed: u64) -> Self {
+        let mut scenario = Self::generate(seed);
+        let rng = &mut Rng::with_seed(seed.rotate_left(32) ^ 1).fork();
+        let switches = workload::generate_switches(rng, &scenario.topology, &scenario.actions);
+        scenario.actions.extend(switches);
         scenario.actions.sort_by_key(|action| action.start);
         scenario
     }

@@ -220,6 +220,39 @@ pub(super) fn generate_edit_storms(rng: &mut Rng, topology: &Topology, actions: 
     storms
 }
 
+/// Draws runs of switches, mostly between published paths. Some coincide with `actions`, and edits interleave with them.
+pub(super) fn generate_switches(rng: &mut Rng, topology: &Topology, actions: &[Action]) -> Vec<Action> {
+    let duration = actions.iter().map(|action| action.start).max().unwrap_or_default();
+    let paths = Vec::from_iter(actions.iter().filter_map(|action| match &action.kind {
+        ActionKind::Publish { path, .. } => Some(path.clone()),
+        _ => None,
+    }));
+    let draw_target = |rng: &mut Rng| match (paths.is_empty(), rng.usize(..32)) {
+        (false, 5..) => choose_item(rng, &paths),
+        (_, depth) => draw_path(rng, depth.min(SEGMENTS.len())),
+    };
+    let mut switches = Vec::new();
+    for client in topology.list_nodes(&[Role::Subscriber]) {
+        for _ in 0..rng.usize(1..=4) {
+            let mut start = draw_start(rng, duration, actions);
+            let mut kind = ActionKind::Edit { client, prefixes: vec![draw_target(rng)] };
+            for _ in 0..choose_item(rng, &[2, 4, 12, 30]) {
+                switches.push(Action { start: start.min(duration), duration: None, kind });
+                start += draw_scaled_duration(rng, &[0, 30, 300, 1_500, 1_500]);
+                kind = match rng.u8(..4) {
+                    0 => ActionKind::Toggle { client, prefix: draw_target(rng) },
+                    _ => ActionKind::Switch {
+                        client,
+                        from_index: rng.usize(..12),
+                        targets: (0..4).map(|_| draw_target(rng)).collect(),
+                    },
+                };
+            }
+        }
+    }
+    switches
+}
+
 /// Returns `prefixes` after one addition, removal, swap, widening or merge, narrowing or split.
 fn edit_prefixes(rng: &mut Rng, prefixes: &[String]) -> Vec<String> {
     let mut prefixes = prefixes.to_vec();

@@ -1,4 +1,4 @@
-//! Requests the edits and fetches on stdin. They are sent even while stdout blocks.
+//! Requests the edits, switches and fetches on stdin. They are sent even while stdout blocks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +29,10 @@ enum Record {
         remove: Vec<String>,
         #[serde(default)]
         add: Vec<String>,
+    },
+    Switch {
+        from: String,
+        to: String,
     },
     Fetch {
         track: String,
@@ -89,6 +93,8 @@ fn request_edit(subscriber: &SubscriberHandle, record: Record) -> Result<u64, Cl
                 group.min(u64::MAX - 1)..group.saturating_add(1),
             )
         }
+        Record::Switch { from, to } => subscriber
+            .switch_track(from.parse().map_err(CliError::usage)?, to.parse().map_err(CliError::usage)?),
         Record::RawEdit { remove, add } => {
             subscriber.request_raw_edit(parse_prefixes(&remove)?, parse_prefixes(&add)?)
         }

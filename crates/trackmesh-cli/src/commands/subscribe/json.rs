@@ -7,7 +7,7 @@ use std::io::{self, Write};
 
 use base64::Engine;
 use serde::Serialize;
-use trackmesh::{CloseReason, Error, Event, Frame, Notification, Path, Subscriber};
+use trackmesh::{CloseReason, Error, Event, Frame, Notification, Path, PrefixSet, Subscriber};
 
 use super::edits::EditReader;
 use crate::base64_engine::create_base64_engine;
@@ -19,6 +19,8 @@ use crate::stdout_buffer::StdoutBuffer;
 #[serde(tag = "event", rename_all = "snake_case")]
 enum Record<'a> {
     EditApplied { prefixes: Vec<&'a str>, edit_id: Option<u64> },
+    Switched { switch_id: u64, from: &'a str, to: &'a str, prefixes: Vec<&'a str> },
+    SwitchFailed { switch_id: u64, from: &'a str, to: &'a str, reason: &'a str, detail: String },
     Synced { prefix: &'a str },
     TrackStarted { track: &'a str, epoch: String, group: u64, frame: u64 },
     PrefixGap { prefix: &'a str, reason: &'a str },
@@ -47,8 +49,12 @@ pub async fn print_events(
             notification = subscriber.receive_notification() => notification.map(Some),
         };
         while let Ok(Some(notification)) = next {
-            if let Notification::Event(Event::EditApplied { edit_id: Some(_), .. } | Event::Fetched { .. }) =
-                notification
+            if let Notification::Event(
+                Event::EditApplied { edit_id: Some(_), .. }
+                | Event::Fetched { .. }
+                | Event::Switched { .. }
+                | Event::SwitchFailed { .. },
+            ) = notification
             {
                 edits.record_applied_edit();
             }
@@ -75,10 +81,21 @@ fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io
     let record = match event {
         Event::Frame(frame) => return encode_frame(output, frame, base64),
         Event::EditApplied { edit_id, prefixes, .. } => {
-            let mut prefixes: Vec<_> = prefixes.iter().map(Path::as_str).collect();
-            prefixes.sort();
-            Record::EditApplied { prefixes, edit_id: *edit_id }
+            Record::EditApplied { prefixes: sort_prefixes(prefixes), edit_id: *edit_id }
         }
+        Event::Switched { switch_id, from, to, prefixes, .. } => Record::Switched {
+            switch_id: *switch_id,
+            from: from.as_str(),
+            to: to.as_str(),
+            prefixes: sort_prefixes(prefixes),
+        },
+        Event::SwitchFailed { switch_id, from, to, error, .. } => Record::SwitchFailed {
+            switch_id: *switch_id,
+            from: from.as_str(),
+            to: to.as_str(),
+            reason: error.into(),
+            detail: error.to_string(),
+        },
         &Event::Fetched { fetch_id, ref result, .. } => match result {
             Ok(frames) => Record::Fetched {
                 fetch_id,
@@ -118,6 +135,12 @@ fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io
         _ => unreachable!("`event` is {event:?}, which has no match arm"),
     };
     encode_record(output, &record)
+}
+
+fn sort_prefixes(prefixes: &PrefixSet) -> Vec<&str> {
+    let mut prefixes: Vec<_> = prefixes.iter().map(Path::as_str).collect();
+    prefixes.sort();
+    prefixes
 }
 
 fn encode_close(output: &mut Vec<u8>, reason: &CloseReason) -> io::Result<()> {

@@ -20,7 +20,7 @@ pub struct Args {
     #[command(flatten)]
     client: ClientArgs,
 
-    /// Print every event as JSON Lines, and read `interest`, `raw_edit` and `fetch` records from stdin
+    /// Print every event as JSON Lines, and read `interest`, `raw_edit`, `switch` and `fetch` records from stdin
     #[arg(long)]
     json: bool,
 

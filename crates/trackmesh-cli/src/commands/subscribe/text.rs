@@ -69,7 +69,9 @@ async fn receive_line(subscriber: &mut Subscriber, summary: &mut Summary) -> Res
                 summary.track_count -= 1;
                 ("ended", format!("{track}: {reason}"))
             }
-            Event::Fetched { .. } => unreachable!("only `sub --json` requests groups"),
+            Event::Fetched { .. } | Event::Switched { .. } | Event::SwitchFailed { .. } => {
+                unreachable!("only `sub --json` requests groups and switches")
+            }
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         });
     }
