@@ -56,6 +56,8 @@ pub(super) type StartedEpochs = BTreeMap<Path, Epoch>;
 #[derive(Debug)]
 struct PendingSwitch {
     switch_id: u64,
+    /// That of the [`HiddenPrefix`] of `to`.
+    hidden_id: u64,
     from: Path,
     to: Path,
     deadline: Timestamp,
@@ -69,7 +71,7 @@ struct PendingSwitch {
 /// A prefix that the relay delivers and the application does not see.
 #[derive(Debug)]
 struct HiddenPrefix {
-    switch_id: u64,
+    hidden_id: u64,
     prefix: Path,
     stage: Stage,
 }
@@ -89,8 +91,9 @@ pub(super) struct SwitchFilter {
     /// The events for the application.
     pub output: VecDeque<Event>,
     pending: Vec<PendingSwitch>,
-    /// At most one for each switch: its `to` until it succeeds, and then its `from`.
+    /// The `to` of each switch until it succeeds, and then its `from`.
     hidden: Vec<HiddenPrefix>,
+    last_hidden_id: u64,
     /// The prefixes to add or remove, with the stage that the edit brings.
     unsent_edits: VecDeque<(u64, Path, Stage)>,
     sent_edits: VecDeque<(u64, Stage)>,
@@ -158,11 +161,11 @@ impl SwitchFilter {
         } else if max_prefixes.is_some_and(|max_prefixes| requested.len() >= max_prefixes) {
             SwitchError::TooManyPrefixes
         } else {
-            self.hidden.push(HiddenPrefix { switch_id, prefix: to.clone(), stage: Stage::Adding });
-            self.unsent_edits.push_back((switch_id, to.clone(), Stage::Covered));
+            let hidden_id = self.add_hidden_prefix(to.clone());
             let (deadline, start, is_synced) = (now + SWITCH_TIMEOUT, None, false);
             return self.pending.push(PendingSwitch {
                 switch_id,
+                hidden_id,
                 from,
                 to,
                 deadline,
@@ -172,6 +175,14 @@ impl SwitchFilter {
             });
         };
         self.output.push_back(Event::SwitchFailed { switch_id, from, to, error });
+    }
+
+    /// Returns the `hidden_id`.
+    fn add_hidden_prefix(&mut self, prefix: Path) -> u64 {
+        self.last_hidden_id += 1;
+        self.unsent_edits.push_back((self.last_hidden_id, prefix.clone(), Stage::Covered));
+        self.hidden.push(HiddenPrefix { hidden_id: self.last_hidden_id, prefix, stage: Stage::Adding });
+        self.last_hidden_id
     }
 
     /// Cancels the switches that the application's `prefixes` contradict, and adds the `to` of each other one.
@@ -186,8 +197,8 @@ impl SwitchFilter {
 
     /// Returns the next edit of the sessions' `requested` set, which must be requested with [`INTERNAL_EDIT_ID`].
     pub fn poll_edit(&mut self, requested: &PrefixSet) -> Option<Edit> {
-        let (switch_id, prefix, stage) = self.unsent_edits.pop_front()?;
-        self.sent_edits.push_back((switch_id, stage));
+        let (hidden_id, prefix, stage) = self.unsent_edits.pop_front()?;
+        self.sent_edits.push_back((hidden_id, stage));
         Some(match stage {
             Stage::Covered => Edit { add: vec![prefix], ..Edit::new(Scope::ANY) },
             // A grant may have narrowed the prefix.
@@ -231,7 +242,7 @@ impl SwitchFilter {
         let hides_track =
             |hidden: &&HiddenPrefix| hidden.stage != Stage::Adding && hidden.prefix.contains(track);
         let Some(hidden) = self.hidden.iter().find(hides_track) else { return self.output.push_back(event) };
-        let Some(index) = self.pending.iter().position(|switch| switch.switch_id == hidden.switch_id) else {
+        let Some(index) = self.pending.iter().position(|switch| switch.hidden_id == hidden.hidden_id) else {
             return;
         };
         let switch = &mut self.pending[index];
@@ -247,6 +258,12 @@ impl SwitchFilter {
             Event::TrackStarted { track, epoch, group, source, .. } => {
                 switch.start =
                     Some((source, group.max(listing.find_join_group(&track, epoch).unwrap_or(0)) + 1));
+            }
+            // The epoch could return inside a group that the application has not had, unless it is covered anew.
+            Event::TrackEnded { track, reason: EndReason::Superseded | EndReason::Lost, .. } => {
+                (switch.start, switch.is_synced) = (None, false);
+                self.unsent_edits.push_back((switch.hidden_id, track.clone(), Stage::Removed));
+                self.pending[index].hidden_id = self.add_hidden_prefix(track);
             }
             Event::TrackEnded { .. } => switch.start = None,
             Event::Frame(frame) if frame.index == 0 => {
@@ -265,18 +282,18 @@ impl SwitchFilter {
         self.forget_removed_prefixes();
         if edit_id != Some(INTERNAL_EDIT_ID) {
             self.output.push_back(Event::EditApplied { edit_id, prefixes: self.build_visible_set() });
-        } else if let Some((switch_id, stage)) = self.sent_edits.pop_front() {
+        } else if let Some((hidden_id, stage)) = self.sent_edits.pop_front() {
             self.hidden
                 .iter_mut()
-                .filter(|hidden| hidden.switch_id == switch_id)
+                .filter(|hidden| hidden.hidden_id == hidden_id)
                 .for_each(|hidden| hidden.stage = stage);
         }
         let covered = self.hidden.iter().filter(|hidden| hidden.stage == Stage::Covered);
         let revoked_ids = Vec::from_iter(
-            covered.filter(|hidden| !self.applied.contains(&hidden.prefix)).map(|hidden| hidden.switch_id),
+            covered.filter(|hidden| !self.applied.contains(&hidden.prefix)).map(|hidden| hidden.hidden_id),
         );
         self.fail_switches(|switch| {
-            revoked_ids.contains(&switch.switch_id).then_some(SwitchError::Cancelled)
+            revoked_ids.contains(&switch.hidden_id).then_some(SwitchError::Cancelled)
         });
     }
 
@@ -290,10 +307,11 @@ impl SwitchFilter {
 
     /// `frame` starts a group of the `to` of pending switch `index`.
     fn complete_switch(&mut self, index: usize, source: Source, frame: Frame) {
-        let PendingSwitch { switch_id, from, to, old_epochs, is_synced, .. } = self.pending.remove(index);
-        self.hidden.retain(|hidden| hidden.switch_id != switch_id);
-        self.hidden.push(HiddenPrefix { switch_id, prefix: from.clone(), stage: Stage::Covered });
-        self.unsent_edits.push_back((switch_id, from.clone(), Stage::Removed));
+        let PendingSwitch { switch_id, hidden_id, from, to, old_epochs, is_synced, .. } =
+            self.pending.remove(index);
+        self.hidden.retain(|hidden| hidden.hidden_id != hidden_id);
+        self.hidden.push(HiddenPrefix { hidden_id, prefix: from.clone(), stage: Stage::Covered });
+        self.unsent_edits.push_back((hidden_id, from.clone(), Stage::Removed));
         self.output.push_back(Event::Switched {
             switch_id,
             from,
@@ -315,8 +333,9 @@ impl SwitchFilter {
     fn fail_switches(&mut self, find_error: impl Fn(&PendingSwitch) -> Option<SwitchError>) {
         self.pending.retain(|switch| {
             let Some(error) = find_error(switch) else { return true };
-            let (switch_id, from, to) = (switch.switch_id, switch.from.clone(), switch.to.clone());
-            self.unsent_edits.push_back((switch_id, to.clone(), Stage::Removed));
+            let (switch_id, hidden_id, from, to) =
+                (switch.switch_id, switch.hidden_id, switch.from.clone(), switch.to.clone());
+            self.unsent_edits.push_back((hidden_id, to.clone(), Stage::Removed));
             self.output.push_back(Event::SwitchFailed { switch_id, from, to, error });
             false
         });
