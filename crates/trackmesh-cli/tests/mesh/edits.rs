@@ -182,9 +182,11 @@ fn switches_tracks_at_a_group_boundary() {
     let (old, new) = ("/cam/hd", "/cam/sd");
     let mut publisher = crate::harness::JsonPublisher::spawn(&[&origin], &[]);
     [old, new].iter().for_each(|track| publisher.write_frame(track, true, b"key"));
-    JsonSubscriber::spawn(&[&edge], &["/cam"]).wait_for_frames(&[old, new]);
+    JsonSubscriber::spawn(&[&edge], &["/cam"]).receive_until("both tracks", |_, history| {
+        [old, new].iter().all(|track| history.count_frames(track) > 0)
+    });
     let mut subscriber = JsonSubscriber::spawn(&[&edge], &[old]);
-    subscriber.wait_for_frames(&[old]);
+    subscriber.wait_for_event("frame");
 
     subscriber.write_record(&json!({"type": "switch", "from": old, "to": "/cam/missing"}));
     let failure = subscriber.wait_for_event("switch_failed");
