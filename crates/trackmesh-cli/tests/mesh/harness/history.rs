@@ -76,7 +76,7 @@ impl History {
                 self.ended_cursors.insert((track.into(), epoch), (group, index));
                 self.forget_uncovered_epochs();
             }
-            "edit_applied" => {
+            "edit_applied" | "switched" => {
                 self.interest = serde_json::from_value(event["prefixes"].clone()).unwrap();
                 self.forget_uncovered_epochs();
             }
