@@ -4,8 +4,9 @@
 //!
 //! The cost of a join is the difference from a run with `edits=0`, divided by the joins.
 //! `relays=1 failover=1` then adds as many neighbours again, which resume their tracks as after another hub's crash.
+//! `output_mb=500` limits the output to that many MB a second from second 10, as a shortage of CPU would.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
@@ -24,6 +25,9 @@ const TRACK_COUNT: usize = MATCH_COUNT * CAMERA_COUNT * RENDITION_COUNT;
 const TILES_PER_VIEWER: usize = 3;
 const GROUP_FRAME_COUNT: usize = 45;
 const ACK_INTERVAL_MS: usize = 200;
+const OVERLOAD_START_MS: usize = 10_000;
+/// In an overload, the smaller tracks stay live and the others lag.
+const UNEQUAL_FRAME_BYTES: [usize; RENDITION_COUNT] = [160, 320, 120, 320, 80];
 /// The cache and the parked cursors have reached their full size by then.
 const MEASURED_MS: std::ops::Range<usize> = 16_000..20_000;
 
@@ -80,6 +84,10 @@ struct Hub {
     peers: Vec<Peer>,
     peer_indexes: HashMap<SessionId, usize>,
     batch: Vec<u8>,
+    /// Each gets one batch in its turn, as in the relay's driver.
+    writable_sessions: VecDeque<SessionId>,
+    /// The bytes that may still be written.
+    output_credit: i64,
     /// The time in each kind of call.
     durations: BTreeMap<&'static str, Duration>,
     write_count: u64,
@@ -116,14 +124,18 @@ impl Hub {
     #[inline(never)]
     fn write_output(&mut self) {
         let start = Instant::now();
-        while let Some(session) = self.relay.poll_writable(self.now) {
-            let mut status = OutputStatus::More;
-            while status == OutputStatus::More {
-                self.batch.clear();
-                status = self.relay.poll_output(self.now, session, &mut self.batch, MAX_BATCH_BYTES);
-                self.peers[self.peer_indexes[&session]].bytes_read += self.batch.len() as u64;
-                self.write_count += u64::from(!self.batch.is_empty());
+        while self.output_credit > 0 {
+            self.writable_sessions.extend(std::iter::from_fn(|| self.relay.poll_writable(self.now)));
+            let Some(session) = self.writable_sessions.pop_front() else { break };
+            self.batch.clear();
+            if self.relay.poll_output(self.now, session, &mut self.batch, MAX_BATCH_BYTES)
+                == OutputStatus::More
+            {
+                self.writable_sessions.push_back(session);
             }
+            self.peers[self.peer_indexes[&session]].bytes_read += self.batch.len() as u64;
+            self.write_count += u64::from(!self.batch.is_empty());
+            self.output_credit -= self.batch.len() as i64;
         }
         *self.durations.entry("output").or_default() += start.elapsed();
         while let Some(event) = self.relay.poll_session_event() {
@@ -143,14 +155,14 @@ fn encode_announcements() -> Vec<u8> {
     input
 }
 
-fn encode_frame(track: usize, index: usize, input: &mut Vec<u8>) {
+fn encode_frame(track: usize, index: usize, frame_bytes: usize, input: &mut Vec<u8>) {
     let position = index + track % GROUP_FRAME_COUNT;
     let kind = match index == 0 || position.is_multiple_of(GROUP_FRAME_COUNT) {
         true => RecordKind::GroupStart { group: (position / GROUP_FRAME_COUNT) as u64 },
         false => RecordKind::Continuation,
     };
     Chunk::new(Alias(track as u64), 1, &[]).encode(input);
-    Record { kind, has_more_fragments: false, payload: &[0; 200] }.encode(input);
+    Record { kind, has_more_fragments: false, payload: &[0; 320][..frame_bytes] }.encode(input);
 }
 
 /// Gives each neighbour a twin that requests its cameras, with one edit for each match. Prints the time for each route.
@@ -202,7 +214,19 @@ fn main() {
     let (peers, peer_indexes, batch, durations, write_count) = Default::default();
     let relay = RelayCore::new(now, config, 1);
     let scope = if has_relays { relay.get_incarnation().into() } else { Scope::ANY };
-    let mut hub = Hub { relay, now, peers, peer_indexes, batch, durations, write_count };
+    let (writable_sessions, output_credit, output_mb) =
+        (VecDeque::new(), i64::MAX, get_option("output_mb", 0));
+    let mut hub = Hub {
+        relay,
+        now,
+        peers,
+        peer_indexes,
+        batch,
+        writable_sessions,
+        output_credit,
+        durations,
+        write_count,
+    };
     hub.add_peer(Hello::new(PeerKind::Publisher, "encoder"));
     hub.write_output();
     hub.handle_input("ingest", 0, &encode_announcements());
@@ -221,9 +245,15 @@ fn main() {
             (hub.durations, hub.write_count) = Default::default();
             old_counters = hub.relay.get_metrics().counters;
         }
+        if output_mb > 0 && time_ms >= OVERLOAD_START_MS {
+            hub.output_credit = hub.output_credit.min(0) + 1_000 * output_mb as i64;
+            hub.relay.set_cpu_shortage(hub.now, true);
+        }
         input.clear();
         while frame_count < time_ms * frame_rate * TRACK_COUNT / 1000 {
-            encode_frame(tracks[frame_count % TRACK_COUNT], frame_count / TRACK_COUNT, &mut input);
+            let track = tracks[frame_count % TRACK_COUNT];
+            let frame_bytes = if output_mb > 0 { UNEQUAL_FRAME_BYTES[track % RENDITION_COUNT] } else { 200 };
+            encode_frame(track, frame_count / TRACK_COUNT, frame_bytes, &mut input);
             frame_count += 1;
         }
         hub.handle_input("ingest", 0, &input);
@@ -247,17 +277,18 @@ fn main() {
         hub.write_output();
     }
     let (metrics, seconds) = (hub.relay.get_metrics(), MEASURED_MS.len() as f64 / 1000.0);
-    assert_eq!(metrics.gaps.values().sum::<u64>(), 0);
+    assert!(output_mb > 0 || metrics.gaps.values().sum::<u64>() == 0, "{:?}", metrics.gaps);
     let get_rate = |name| (metrics.counters[name] - old_counters[name]) as f64 / seconds;
     hub.durations.insert("total", hub.durations.values().sum());
     for (phase, duration) in &hub.durations {
         print!("{phase} {:.3}, ", duration.as_secs_f64() / seconds);
     }
     println!(
-        "in cores; each second {:.0} frames sent, {:.0} joins, {:.0} writes",
+        "in cores; each second {:.0} frames sent, {:.0} joins, {:.0} writes; {:.0} ns of output for each frame",
         get_rate("frames_sent"),
         get_rate("routes_announced") + get_rate("routes_unparked"),
-        hub.write_count as f64 / seconds
+        hub.write_count as f64 / seconds,
+        hub.durations["output"].as_secs_f64() / seconds * 1e9 / get_rate("frames_sent")
     );
     if get_option("failover", 0) > 0 {
         measure_failover(&mut hub, scope, Seq((frame_count / TRACK_COUNT) as u64));
