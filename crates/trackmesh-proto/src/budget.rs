@@ -15,6 +15,12 @@ pub fn get_counted_work() -> Duration {
     Duration::from_nanos(THREAD_WORK.get())
 }
 
+/// Adds steps to [`get_counted_work`] that something other than a budget bounds.
+#[inline]
+pub(crate) fn record_work(work: Work, step_count: usize) {
+    THREAD_WORK.set(THREAD_WORK.get().wrapping_add(step_count.saturating_mul(work as usize) as u64));
+}
+
 /// In the unit of [`Work`], which is about one nanosecond.
 const BASE_BUDGET: usize = SLICE_LENGTH * Work::Change as usize;
 /// A busy process calls less often, so late work gets its delay in addition, up to this.
@@ -67,9 +73,8 @@ impl WorkBudget {
 
     #[inline]
     pub fn spend(&mut self, work: Work, step_count: usize) {
-        let cost = step_count.saturating_mul(work as usize);
-        self.remaining = self.remaining.saturating_sub(cost);
-        THREAD_WORK.set(THREAD_WORK.get().wrapping_add(cost as u64));
+        self.remaining = self.remaining.saturating_sub(step_count.saturating_mul(work as usize));
+        record_work(work, step_count);
     }
 
     /// Leaves all further work for a later call.

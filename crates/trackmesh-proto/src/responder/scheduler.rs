@@ -4,7 +4,7 @@ use crate::budget::SLICE_LENGTH;
 use crate::recent_chunks::ChunkId;
 use crate::store::Track;
 use crate::{Rate, Timestamp};
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
@@ -17,6 +17,8 @@ use crate::store::EntryId;
 
 /// A session that has had a backlog for this long may rank its cursors.
 const RANKING_DELAY: Duration = Duration::from_millis(50);
+/// The length of a round of [`Ranking::Late`]. A cursor's turn then has the records of at least this time.
+const ROUND_DURATION: Duration = Duration::from_millis(250);
 /// A ranked cursor that is not served for this long is starved (D16).
 const STARVATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A ranked cursor yields after about this many bytes.
@@ -61,6 +63,18 @@ impl Class {
     }
 }
 
+/// Which live and backlog cursors are ranked. The others are served in round-robin order.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+enum Ranking {
+    #[default]
+    None,
+    /// The CPU is the limit, so turns must be long (`journal/late-ranking.md`). A cursor is ranked once it has missed a
+    /// round or lags by two. While any is ranked, the others get one turn in each round.
+    Late,
+    /// The link is the limit.
+    All,
+}
+
 /// A cursor's start tags in two kinds of start-time fair queueing. The lowest goes first.
 #[derive(Clone, Copy, Debug)]
 struct Rank {
@@ -89,8 +103,13 @@ pub(super) struct Scheduler {
     /// The new records of steady cursors, in order of arrival. They belong to [`Class::Live`], and precede its cursors.
     pub chunks: VecDeque<(EntryId, ChunkId)>,
     pub flags: CursorFlags,
-    /// Whether newly queued live and backlog cursors are ranked. Otherwise they are served in round-robin order.
-    pub is_ranking: bool,
+    ranking: Ranking,
+    /// How many cursors at the front of the live queue belong to the current round.
+    round_length: usize,
+    round_end: Timestamp,
+    /// [`Self::get_virtual_time`] at the start of the current round, and how far it advanced in the previous one.
+    round_start_time: (Reverse<u8>, u128),
+    round_progress: u128,
     /// Since when the session has had a backlog.
     saturated_at: Option<Timestamp>,
     /// The live and backlog cursors of a saturated session, by rank and by when they were queued.
@@ -114,7 +133,32 @@ pub(super) struct Scheduler {
     waiting_bytes: usize,
 }
 
+/// Returns bytes per second. Until the first sweep, a large track must not count as the smallest.
+fn get_rate(track: &Track) -> u64 {
+    let rate = if track.rate == Rate::default() { Rate::TYPICAL } else { track.rate };
+    rate.to_bytes_per_second() as u64
+}
+
 impl Scheduler {
+    /// Selects the cursors that are ranked in the next batch.
+    #[inline]
+    pub fn update_ranking(&mut self, now: Timestamp, is_limited_by_cpu: impl FnOnce() -> bool) {
+        self.ranking = match self.saturated_at.is_some_and(|time| now >= time + RANKING_DELAY) {
+            true if is_limited_by_cpu() => Ranking::Late,
+            true => Ranking::All,
+            false => Ranking::None,
+        };
+        if self.ranking != Ranking::Late {
+            self.round_length = 0;
+        }
+    }
+
+    /// Returns whether new records queue their cursors, because their chunks would overtake the ranked ones.
+    #[inline]
+    pub fn is_ranking(&self) -> bool {
+        self.ranking == Ranking::All || (self.ranking == Ranking::Late && self.has_ranked_cursors())
+    }
+
     #[inline]
     pub fn push(&mut self, class: Class, entry: EntryId) {
         if self.flags.mark_queued(entry) {
@@ -127,7 +171,7 @@ impl Scheduler {
     pub fn push_live(&mut self, entry: EntryId, chunk: Option<ChunkId>) {
         match chunk {
             Some(chunk)
-                if !self.is_ranking
+                if !self.is_ranking()
                     && self.chunks.len() < MAX_QUEUED_CHUNKS
                     && self.flags.try_add_chunk(entry) =>
             {
@@ -148,13 +192,16 @@ impl Scheduler {
         entry: EntryId,
         byte_count: usize,
         track: &Track,
+        get_wait: impl FnOnce() -> Duration,
     ) {
-        let Some(mut rank) = self.popped_rank.filter(|_| self.is_ranking) else {
-            return self.queues[class as usize].push_back(entry);
+        let mut rank = match (self.ranking, self.popped_rank) {
+            (Ranking::Late | Ranking::All, Some(rank)) => rank,
+            (Ranking::Late, None) if class != Class::Join && get_wait() >= 2 * ROUND_DURATION => {
+                self.build_first_rank(now, track)
+            }
+            _ => return self.queues[class as usize].push_back(entry),
         };
-        // Until the first sweep, a large track must not count as the smallest.
-        let rate = if track.rate == Rate::default() { Rate::TYPICAL } else { track.rate };
-        let mut rate = rate.to_bytes_per_second() as u64;
+        let mut rate = get_rate(track);
         let duration = Duration::from_micros(byte_count as u64 * 1_000_000 / rate);
         rank.rate_deadline = (rank.rate_deadline + duration).min(now + duration + RATE_TOLERANCE);
         if self.is_recovery_turn {
@@ -168,14 +215,20 @@ impl Scheduler {
         self.insert_ranked(rank, entry)
     }
 
+    /// Returns whether the cursor that was last popped had a rank.
+    #[inline]
+    pub fn is_ranked_turn(&self) -> bool {
+        self.popped_rank.is_some()
+    }
+
     /// Returns the bytes after which the cursor that was last popped yields.
     #[inline]
     pub fn get_quantum(&self, class: Class) -> usize {
         match (class, self.popped_rank) {
             // A join sends one record at a time, so that every first frame precedes any backlog.
             (Class::Join, _) => 1,
-            (_, Some(_)) => RANKED_QUANTUM_BYTES,
-            (_, None) => usize::MAX,
+            (_, Some(_)) if self.ranking != Ranking::Late => RANKED_QUANTUM_BYTES,
+            _ => usize::MAX,
         }
     }
 
@@ -186,13 +239,64 @@ impl Scheduler {
         self.by_ticket.insert(self.ticket_count, (rank, entry));
     }
 
+    fn build_first_rank(&self, now: Timestamp, track: &Track) -> Rank {
+        let priority = Reverse(track.metadata.priority);
+        let overload_tag = (priority, self.start_tags.get(&priority).copied().unwrap_or(0));
+        Rank { overload_tag, recovery_tag: self.recovery_tag, rate_deadline: now + RATE_TOLERANCE }
+    }
+
+    /// Returns how many cursors from the front of the queue of `class` precede every ranked one.
     #[inline]
-    pub fn pop(&mut self, now: Timestamp, class: Class) -> Option<EntryId> {
-        if self.has_ranked_cursors() {
-            return self.pop_ranked(now, class);
+    fn count_unranked_turns(&self, class: Class) -> usize {
+        match class {
+            Class::Live if self.has_ranked_cursors() => self.round_length,
+            Class::Backlog if self.has_ranked_cursors() => 0,
+            _ => self.queues[class as usize].len(),
         }
+    }
+
+    #[inline]
+    pub fn pop<'a>(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        get_track: impl Fn(EntryId) -> &'a Track,
+    ) -> Option<EntryId> {
         self.popped_rank = None;
-        self.queues[class as usize].pop_front()
+        if self.count_unranked_turns(class) > 0 {
+            let entry = self.queues[class as usize].pop_front()?;
+            self.round_length = self.round_length.saturating_sub((class == Class::Live).into());
+            if class == Class::Join
+                || !self.has_ranked_cursors()
+                || !self.try_rank(now, entry, get_track(entry))
+            {
+                return Some(entry);
+            }
+        }
+        self.pop_ranked(now, class)
+    }
+
+    /// Ranks a cursor of the current round, unless its turn in each round is within its share. Returns whether it did.
+    fn try_rank(&mut self, now: Timestamp, entry: EntryId, track: &Track) -> bool {
+        let rate = get_rate(track);
+        let round_cost = u128::from(rate).pow(3) * ROUND_DURATION.as_millis() / 1_000;
+        let is_within_share = match track.metadata.priority.cmp(&self.get_virtual_time().0.0) {
+            Ordering::Greater => true,
+            Ordering::Equal => self.backlog_trend.is_shrinking() || round_cost <= self.round_progress,
+            Ordering::Less => false,
+        };
+        if !is_within_share {
+            let mut rank = self.build_first_rank(now, track);
+            rank.overload_tag.1 += round_cost;
+            self.insert_ranked(rank, entry);
+        }
+        !is_within_share
+    }
+
+    /// Returns the highest priority among the ranked cursors, and its start tag.
+    fn get_virtual_time(&self) -> (Reverse<u8>, u128) {
+        let priority = self.by_rank.first().map_or(Reverse(0), |key| key.0.0);
+        (priority, self.start_tags.get(&priority).copied().unwrap_or(0))
     }
 
     fn pop_ranked(&mut self, now: Timestamp, class: Class) -> Option<EntryId> {
@@ -204,11 +308,7 @@ impl Scheduler {
             Class::Backlog => self.by_ticket.first_key_value().map(|entry| *entry.0),
             _ => None,
         };
-        let Some((ticket, (rank, entry))) = ticket.and_then(|ticket| self.by_ticket.remove_entry(&ticket))
-        else {
-            self.popped_rank = None;
-            return self.queues[class as usize].pop_front();
-        };
+        let (ticket, (rank, entry)) = self.by_ticket.remove_entry(&ticket?)?;
         self.popped_rank = Some(rank);
         match class {
             Class::Live if self.is_recovery_turn => self.recovery_tag = rank.recovery_tag,
@@ -243,22 +343,44 @@ impl Scheduler {
         self.backlog_trend.update(now, sent_size);
     }
 
-    /// Returns whether the session has had a backlog for [`RANKING_DELAY`].
+    /// Ranks a slice of the queued cursors that [`Ranking`] selects, and starts a round if that is due.
     #[inline]
-    pub fn has_lasting_backlog(&self, now: Timestamp) -> bool {
-        self.saturated_at.is_some_and(|time| now >= time + RANKING_DELAY)
+    pub fn rank_cursors<'a>(&mut self, now: Timestamp, get_track: impl Fn(EntryId) -> &'a Track) {
+        let is_round_due = self.ranking == Ranking::Late && now >= self.round_end;
+        let live_count = match self.ranking {
+            Ranking::None => return,
+            Ranking::Late => self.round_length * usize::from(is_round_due),
+            Ranking::All => usize::MAX,
+        };
+        self.rank_queue(now, Class::Live, live_count, &get_track);
+        if self.is_ranking() {
+            self.rank_queue(now, Class::Backlog, usize::MAX, &get_track);
+        }
+        if is_round_due {
+            self.round_length = self.round_length.saturating_sub(SLICE_LENGTH);
+            if self.round_length == 0 {
+                self.start_round(now);
+            }
+        }
     }
 
-    /// Ranks a slice of the newly queued cursors.
-    pub fn rank_cursors<'a>(&mut self, now: Timestamp, get_track: impl Fn(EntryId) -> &'a Track) {
-        for class in [Class::Live, Class::Backlog] {
-            for _ in 0..SLICE_LENGTH {
-                let Some(entry) = self.queues[class as usize].pop_front() else { break };
-                let priority = Reverse(get_track(entry).metadata.priority);
-                let overload_tag = (priority, self.start_tags.get(&priority).copied().unwrap_or(0));
-                let (recovery_tag, rate_deadline) = (self.recovery_tag, now + RATE_TOLERANCE);
-                self.insert_ranked(Rank { overload_tag, recovery_tag, rate_deadline }, entry);
-            }
+    fn start_round(&mut self, now: Timestamp) {
+        (self.round_length, self.round_end) = (self.queues[Class::Live as usize].len(), now + ROUND_DURATION);
+        let time @ (priority, tag) = self.get_virtual_time();
+        let (old_priority, old_tag) = std::mem::replace(&mut self.round_start_time, time);
+        self.round_progress = if priority == old_priority { tag.saturating_sub(old_tag) } else { 0 };
+    }
+
+    fn rank_queue<'a>(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        max_count: usize,
+        get_track: impl Fn(EntryId) -> &'a Track,
+    ) {
+        for _ in 0..max_count.min(SLICE_LENGTH) {
+            let Some(entry) = self.queues[class as usize].pop_front() else { break };
+            self.insert_ranked(self.build_first_rank(now, get_track(entry)), entry);
         }
     }
 
@@ -269,8 +391,9 @@ impl Scheduler {
         queued.chain(self.by_ticket.values().take(length).map(|(_, entry)| *entry))
     }
 
+    /// Iterates over the cursors that get the next turns of `class` without a rank.
     pub fn iter_queue(&self, class: Class) -> impl Iterator<Item = EntryId> + Clone {
-        self.queues[class as usize].iter().copied()
+        self.queues[class as usize].iter().copied().take(self.count_unranked_turns(class))
     }
 
     /// Counts a record that waits to be written, and returns the payload that now waits.
@@ -322,7 +445,7 @@ impl Scheduler {
     /// Records that the session has nothing to send.
     pub fn reset_shares(&mut self) {
         self.backlog_trend.clear();
-        self.is_ranking = false;
+        (self.ranking, self.round_length) = (Ranking::None, 0);
         (self.virtual_times, self.waiting_bytes, self.saturated_at) = Default::default();
     }
 }

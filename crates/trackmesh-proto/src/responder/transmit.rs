@@ -8,7 +8,7 @@ use super::cursor::CursorState;
 use super::scheduler::Class;
 use super::{Responder, TrackProvider};
 use crate::batch::Batch;
-use crate::budget::{Work, WorkBudget};
+use crate::budget::{Work, WorkBudget, record_work};
 use crate::cache::prefetch;
 use crate::context::Context;
 use crate::store::{EntryId, PREFETCH_LENGTH, TrackStore};
@@ -18,8 +18,8 @@ const QUANTUM_BYTES: usize = 16 * 1024;
 /// `OVERDUE` messages take at most a fifth of a batch.
 const OVERDUE_SHARE_DIVISOR: usize = 5;
 
-/// A session that waits for the CPU ranks its cursors from this lag. Each turn then carries many frames.
-const MAX_UNRANKED_LAG: Duration = Duration::from_millis(500);
+/// A backlog is attributed to a shortage of CPU for this long after it.
+const SHORTAGE_DURATION: Duration = Duration::from_millis(500);
 
 /// Whether a batch may have route changes (E9).
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -71,8 +71,11 @@ impl Responder {
         let is_parking = !self.uncovered_paths.is_empty();
         let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting() && !is_parking;
         let has_routes = |responder: &Self| may_write_routes && responder.has_route_changes();
-        self.scheduler.is_ranking = self.should_rank(context, provider.get_store());
-        if self.scheduler.is_ranking || is_parking {
+        self.scheduler.update_ranking(context.now, || {
+            self.link_delay == 0
+                && context.local_health.has_shortage_since(context.now.saturating_sub(SHORTAGE_DURATION))
+        });
+        if self.scheduler.is_ranking() || is_parking {
             self.queue_chunk_cursors();
         } else if self.is_drained {
             // These records precede the route changes that have arrived after them.
@@ -106,16 +109,6 @@ impl Responder {
         has_records || has_routes(self) || !self.overdue_routes.is_empty()
     }
 
-    /// Returns whether the link is the limit. Ranking costs CPU time for each turn and makes turns short, so it would
-    /// prolong a backlog whose cause is the CPU (`journal/pulled-records.md`).
-    #[inline]
-    fn should_rank(&self, context: &Context, store: &TrackStore) -> bool {
-        self.scheduler.has_lasting_backlog(context.now)
-            && (self.link_delay > 0
-                || !context.local_health.has_shortage_since(context.now.saturating_sub(MAX_UNRANKED_LAG))
-                || self.estimate_lag(context.now, store) >= MAX_UNRANKED_LAG)
-    }
-
     /// Serves the cursors of one class in round-robin order, or by rank. The first `prefetched_count` cursors of its
     /// queue are in the CPU cache.
     fn write_queue(
@@ -131,14 +124,15 @@ impl Responder {
         }
         let (store, mut should_sample_lag) = (provider.get_store(), class == Class::Live);
         while batch.has_capacity() {
-            if self.scheduler.is_ranking {
-                self.scheduler.rank_cursors(context.now, |entry| &store[self.cursors[entry].track]);
-            }
+            self.scheduler.rank_cursors(context.now, |entry| &store[self.cursors[entry].track]);
             if *prefetched_count == 0 && store.exceeds_cpu_cache() {
                 *prefetched_count = self.prefetch_queue(store, class);
             }
             *prefetched_count = prefetched_count.saturating_sub(1);
-            let Some(entry) = self.scheduler.pop(context.now, class) else { return };
+            let get_track = |entry: EntryId| &store[self.cursors[entry].track];
+            let Some(entry) = self.scheduler.pop(context.now, class, get_track) else { return };
+            // The size of the batch bounds the turns. A ranked one changes three trees twice, and has no prefetch.
+            record_work(Work::Change, self.scheduler.is_ranked_turn().into());
             if std::mem::take(&mut should_sample_lag)
                 && let Some(record) = store[self.cursors[entry].track].log.get(self.cursors[entry].next_seq)
             {
@@ -181,7 +175,10 @@ impl Responder {
         let cursor = &self.cursors[entry];
         let has_joined = class == Class::Join && cursor.state == CursorState::Live;
         let class = if has_joined { Class::Backlog } else { class };
-        self.scheduler.requeue(context.now, class, entry, batch.len() - start, &store[cursor.track]);
+        let (now, track) = (context.now, &store[cursor.track]);
+        let get_wait =
+            || track.estimate_wait(now, cursor.next_seq).min(now.duration_since(cursor.changed_at));
+        self.scheduler.requeue(now, class, entry, batch.len() - start, track, get_wait);
     }
 
     /// Follows the turn of a cursor that must now wait for input.

@@ -82,6 +82,7 @@ mod oracle_checks;
 mod origin_crashes;
 mod outages;
 mod overload_cascades;
+mod overload_collapses;
 mod partitions;
 mod prefix_gaps;
 mod previous_origins;

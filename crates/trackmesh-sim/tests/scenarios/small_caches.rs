@@ -109,15 +109,20 @@ fn relay_keeps_the_start_of_a_fetch_that_exceeds_its_cache() {
 }
 
 /// The origin fetches a break of 6 s faster than it can pass it on, while live records fill its cache.
+/// In the last case, it pays for its work.
 #[test]
 fn relays_recover_many_tracks_from_a_break_that_exceeds_their_caches() {
     const TRACK_COUNT: usize = 300;
     const FRAME_BYTES: usize = 3_000;
     const BYTES_PER_SECOND: usize = TRACK_COUNT * FRAME_BYTES * 25;
-    run_cases([(2_400, 2_048), (800, 1_024)], |simulation, &(cache_ms, min_bytes_per_visit)| {
+    let cases = [(2_400, 2_048, None), (800, 1_024, None), (2_400, 1_024, Some(3.0))];
+    run_cases(cases, |simulation, &(cache_ms, min_bytes_per_visit, cost_factor)| {
         let world = &mut simulation.world;
         let limits = Limits::default().with_cache_bytes(BYTES_PER_SECOND * cache_ms / 1_000);
         let [origin, hub] = ["origin", "hub"].map(|name| add_limited_relay(world, name, limits.clone()));
+        if let Some(cost_factor) = cost_factor {
+            world.add_host(HostConfig { core_count: 1, cost_factor }, &[origin]);
+        }
         let build_link = |factor| LinkConfig {
             bytes_per_second: Some(BYTES_PER_SECOND as u64 * factor),
             window_bytes: 64 << 20,
