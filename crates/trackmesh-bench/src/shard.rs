@@ -155,7 +155,8 @@ impl Shard {
         };
         playback.schedule_samples(0)?;
         playback.play_events(injections.unwrap_or_else(|| mpsc::channel(1).1)).await?;
-        playback.check_agreement().await?;
+        let (sampler, relays) = (playback.sampler.clone(), playback.fleet.list_running_relays());
+        tokio::try_join!(playback.check_agreement(), sampler.sample_relays(&relays, Endpoint::Joins))?;
         // After an early end, the tracks are still live.
         if clock.now() + self.checker.get_drain_timeout() >= self.trace.end {
             playback.supervise_until(self.trace.end).await?;

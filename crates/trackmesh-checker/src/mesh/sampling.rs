@@ -17,8 +17,8 @@ const RESTART_SAMPLE_INTERVAL: Micros = 250 * MILLISECOND;
 const MAX_SAMPLED_RESTARTS: usize = 3;
 /// A process's counters are read this long before it is stopped.
 const EXIT_SAMPLE_LEAD: Micros = 100 * MILLISECOND;
-/// A relay remembers its joins for 45 s.
-const JOIN_SAMPLE_INTERVAL: Micros = 42 * SECOND;
+/// A relay remembers its joins for 45 s. The replayer reads them once more at the end.
+const JOIN_SAMPLE_INTERVAL: Micros = 40 * SECOND;
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Endpoint {
@@ -112,10 +112,9 @@ impl Checker {
                 });
             }
         }
-        let last_read_time = oracle.get_end_time() + SECOND;
-        for at in (0..last_read_time.div_ceil(JOIN_SAMPLE_INTERVAL))
-            .map(|index| last_read_time - index * JOIN_SAMPLE_INTERVAL)
-        {
+        let join_sample_times =
+            (JOIN_SAMPLE_INTERVAL..oracle.get_end_time()).step_by(JOIN_SAMPLE_INTERVAL as usize);
+        for at in join_sample_times {
             samples.extend((0..trace.relays.len()).map(|relay| Sample {
                 at,
                 relay,

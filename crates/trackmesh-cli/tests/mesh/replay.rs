@@ -46,7 +46,9 @@ fn assert_scenario_is_lossless(arguments: &str) -> Value {
 
 #[test]
 fn replays_a_match_night() {
-    assert_scenario_is_lossless("match-night --relays 10 --tracks 200 --duration 4s");
+    let joins =
+        &assert_scenario_is_lossless("match-night --relays 10 --tracks 200 --duration 4s")["slow_joins"];
+    assert_ne!(joins["relays"], json!([]), "{joins}");
 }
 
 #[test]
