@@ -25,13 +25,20 @@ pub(super) struct WorkerRole<'a> {
     relay: &'a Relay,
     inbound_state: &'a InboundState,
     shard: &'a mut FanOutShard,
-    /// Those that [`Role::process_events`] has yet to move to the mailbox. They are not urgent.
+    /// Those that [`Role::process_events`] has yet to move to the mailbox.
     requests: Vec<WorkerRequest>,
+    has_urgent_request: bool,
 }
 
 impl<'a> WorkerRole<'a> {
     pub fn new(relay: &'a Relay, shard: &'a mut FanOutShard) -> Self {
-        Self { relay, inbound_state: relay.forwarder.get_inbound_state(), shard, requests: Vec::new() }
+        Self {
+            relay,
+            inbound_state: relay.forwarder.get_inbound_state(),
+            shard,
+            requests: Vec::new(),
+            has_urgent_request: false,
+        }
     }
 
     pub fn read_feed(&mut self, context: &mut Context) {
@@ -134,6 +141,9 @@ impl Role for WorkerRole<'_> {
 
     fn handle_link_delays(&mut self, _context: &Context, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
         self.shard[slot].set_link_delay(outbound_delay);
+        let requester = &self.inbound_state.fan_in[slot];
+        self.has_urgent_request |= inbound_delay.max(requester.get_link_delay()) > 0
+            && !requester.get_state().get_interest().is_empty();
         self.requests.push(WorkerRequest::RecordInboundDelay(slot, inbound_delay));
     }
 
@@ -142,6 +152,7 @@ impl Role for WorkerRole<'_> {
     #[inline]
     fn process_events(&mut self, node: &mut Node) {
         node.mailbox.requests.append(&mut self.requests);
+        node.mailbox.is_urgent |= self.has_urgent_request;
     }
 
     fn write_output(&mut self, node: &mut Node, id: SessionId, batch: &mut Batch<'_>) -> bool {
