@@ -1,5 +1,6 @@
 //! What the core of a relay and its workers leave for each other (`journal/worker-responders.md`).
 
+use crate::session::DeferredInput;
 use crate::slot::{Slot, SlotQueue};
 use crate::timer::Timer;
 use crate::{CloseReason, SessionId, Timestamp};
@@ -82,6 +83,17 @@ pub(crate) struct SessionHandoff {
     /// Whether that may include `GRANT` or `ROUTING`, which a route change must not overtake.
     pub blocks_route_changes: bool,
     pub input_owner: InputOwner,
+    /// It precedes the session's partial input and backlog.
+    pub deferred_input: Option<Box<DeferredInput>>,
+}
+
+impl SessionHandoff {
+    /// Returns whether the core has yet to look at input that the worker has left to it, at least some before `time`.
+    pub fn has_awaited_core_since(&self, time: Timestamp) -> bool {
+        self.input_owner == InputOwner::AwaitedCore
+            || (self.input_owner == InputOwner::Worker
+                && self.deferred_input.as_ref().is_some_and(|input| input.started_at < time))
+    }
 }
 
 /// Who decodes the next input of a worker's session.

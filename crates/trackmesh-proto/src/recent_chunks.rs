@@ -29,6 +29,8 @@ pub(crate) struct RecentChunks {
     blocks: VecDeque<Block>,
     /// The number of the first block. It wraps.
     first_number: u32,
+    /// A buffer whose blocks await [`Self::take_blocks`] cannot reuse them. It gets expired ones of the target.
+    spare_blocks: Option<Vec<Vec<u8>>>,
 }
 
 #[derive(Debug)]
@@ -85,7 +87,11 @@ impl RecentChunks {
 
     #[cold]
     fn add_block(&mut self, now: Timestamp) {
-        let mut bytes = self.pop_block(now).unwrap_or_else(|| Vec::with_capacity(BLOCK_BYTES));
+        let bytes = match &mut self.spare_blocks {
+            Some(spare_blocks) => spare_blocks.pop(),
+            None => self.pop_block(now),
+        };
+        let mut bytes = bytes.unwrap_or_else(|| Vec::with_capacity(BLOCK_BYTES));
         bytes.clear();
         prefetch_slice(&bytes.spare_capacity_mut()[..WRITE_AHEAD_BYTES]);
         self.blocks.push_back(Block { bytes, written_at: now });
@@ -97,6 +103,22 @@ impl RecentChunks {
         let block = self.blocks.pop_front_if(|block| is_full || now >= block.written_at + MAX_AGE)?;
         self.first_number = self.first_number.wrapping_add(1);
         Some(block.bytes)
+    }
+
+    /// Makes the ids of this buffer valid in `target` after [`Self::take_blocks`]. `target` must not change until then.
+    #[inline]
+    pub fn continue_numbers(&mut self, target: &Self) {
+        self.spare_blocks.get_or_insert_default();
+        self.first_number = target.first_number.wrapping_add(target.blocks.len() as u32);
+    }
+
+    /// Appends the blocks of `source`, and gives it expired ones for its next chunks.
+    pub fn take_blocks(&mut self, now: Timestamp, source: &mut Self) {
+        let Some(spare_blocks) = &mut source.spare_blocks else { return };
+        for block in source.blocks.drain(..) {
+            spare_blocks.extend(self.pop_block(now));
+            self.blocks.push_back(block);
+        }
     }
 
     /// Frees the blocks that the present traffic does not reuse.

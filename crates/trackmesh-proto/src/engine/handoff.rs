@@ -133,15 +133,6 @@ impl<R: Role> Engine<R> {
         }
     }
 
-    /// Asks the core to decode the backlog of the session in `slot`.
-    pub(super) fn pass_input_to_core(&mut self, slot: Slot) {
-        let owner = &mut self.node.sessions[slot].handoff.input_owner;
-        if let InputOwner::Worker | InputOwner::Core = owner {
-            *owner = InputOwner::AwaitedCore;
-            self.node.mailbox.push_urgent_request(WorkerRequest::ExpireTimer(Timer::Input(slot)));
-        }
-    }
-
     /// Asks the core to close the sessions that this worker cannot continue.
     pub(super) fn pass_closes_to_core(&mut self) {
         while let Some((id, reason)) = self.node.pending_closes.pop() {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::worker_input::Selection;
 use super::{Engine, Role};
 use crate::budget::{Work, WorkBudget};
 use crate::handoff::{InputOwner, WorkerCommand};
@@ -107,6 +108,9 @@ impl<R: Role> Engine<R> {
             self.pass_input_to_core(slot);
             return Ok(());
         }
+        if !R::IS_WORKER {
+            self.restore_deferred_input(slot);
+        }
         if self.node.sessions[slot].has_spent_budget {
             self.role.prepare_input(&mut self.node.context, slot)?;
             self.role.process_events(&mut self.node);
@@ -120,7 +124,11 @@ impl<R: Role> Engine<R> {
             && let Some(session) = self.node.sessions.get_mut(slot)
         {
             let Some(chunk) = session.backlog.pop_front() else {
-                return session.deferred_close.take().map_or(Ok(()), |reason| Err(Close::Local(reason)));
+                let is_finished = !session.has_unhandled_input();
+                return session
+                    .deferred_close
+                    .take_if(|_| is_finished)
+                    .map_or(Ok(()), |reason| Err(Close::Local(reason)));
             };
             let remainder = self.decode_input(id, &chunk)?;
             if !remainder.is_empty() {
@@ -134,35 +142,20 @@ impl<R: Role> Engine<R> {
         Ok(())
     }
 
-    #[inline]
-    fn is_input_left_to_core(&self, slot: Slot) -> bool {
-        R::IS_WORKER && self.node.sessions[slot].handoff.input_owner != InputOwner::Worker
-    }
-
-    /// Returns whether this thread handles `message`. Otherwise it leaves the session's input to the core.
-    #[inline]
-    fn accept_message(&mut self, slot: Slot, message: &Message<'_>) -> bool {
-        let is_accepted = !R::IS_WORKER || self.role.accepts_message(&self.node.sessions[slot], message);
-        if !is_accepted {
-            self.pass_input_to_core(slot);
-        }
-        is_accepted
-    }
-
     /// Returns the input for which the work budget had no capacity, or that is left to the core.
     fn decode_input<'a>(&mut self, id: SessionId, input: &'a [u8]) -> Result<&'a [u8], Close> {
         let remainder =
             if self.node.context.budget.has_capacity() { self.decode_messages(id, input)? } else { input };
-        if let Some(session) = self.node.sessions.get_mut(id.into()) {
-            session.bytes_read += (input.len() - remainder.len()) as u64;
-        }
+        self.count_decoded_bytes(id.into(), input.len() - remainder.len());
         Ok(remainder)
     }
 
     /// Decodes in place, and copies only a message that spans two inputs.
     fn decode_messages<'a>(&mut self, id: SessionId, mut input: &'a [u8]) -> Result<&'a [u8], Close> {
         let slot = Slot::from(id);
-        if let (0, Some(first_byte)) = (self.node.sessions[slot].bytes_read, input.first()) {
+        if let (0, Some(first_byte)) = (self.node.sessions[slot].bytes_read, input.first())
+            && self.node.sessions[slot].peer.is_none()
+        {
             Message::check_first_byte(*first_byte)?;
         }
         let mut partial = std::mem::take(&mut self.node.sessions[slot].partial_input);
@@ -171,12 +164,15 @@ impl<R: Role> Engine<R> {
             let extension_bytes = old_length.max(MIN_EXTENSION_BYTES).min(input.len());
             partial.extend_from_slice(&input[..extension_bytes]);
             if let Some((message, length)) = Message::decode(&partial)? {
-                if !self.accept_message(slot, &message) {
-                    partial.truncate(old_length);
-                    self.node.sessions[slot].partial_input = partial;
-                    return Ok(input);
+                match self.select_message(slot, &message, &partial[..length]) {
+                    Selection::Accepted => self.handle_message(id, message, length)?,
+                    Selection::Consumed => {}
+                    Selection::Refused => {
+                        partial.truncate(old_length);
+                        self.node.sessions[slot].partial_input = partial;
+                        return Ok(input);
+                    }
                 }
-                self.handle_message(id, message, length)?;
                 (partial, input) = (Vec::new(), &input[length - old_length..]);
             } else {
                 input = &input[extension_bytes..];
@@ -186,9 +182,12 @@ impl<R: Role> Engine<R> {
             if !self.node.context.budget.has_capacity() {
                 return Ok(input);
             }
-            if !R::IS_WORKER
-                && let chunk_bytes @ 1.. = self.handle_chunks(id, input)?
-            {
+            let chunk_bytes = if R::IS_WORKER {
+                self.append_worker_chunks(slot, input)
+            } else {
+                self.handle_chunks(id, input)?
+            };
+            if chunk_bytes > 0 {
                 input = &input[chunk_bytes..];
                 continue;
             }
@@ -197,10 +196,11 @@ impl<R: Role> Engine<R> {
                 self.node.sessions[slot].partial_input = partial;
                 break;
             };
-            if !self.accept_message(slot, &message) {
-                return Ok(input);
+            match self.select_message(slot, &message, &input[..length]) {
+                Selection::Accepted => self.handle_message(id, message, length)?,
+                Selection::Consumed => {}
+                Selection::Refused => return Ok(input),
             }
-            self.handle_message(id, message, length)?;
             input = &input[length..];
         }
         Ok(&[])
@@ -211,11 +211,7 @@ impl<R: Role> Engine<R> {
     fn handle_chunks(&mut self, id: SessionId, input: &[u8]) -> Result<usize, Close> {
         let (slot, mut reader) = (Slot::from(id), Reader::new(input));
         let mut batch = SmallVec::<[InboundChunk<'_>; PREFETCH_LENGTH]>::new();
-        while batch.len() < PREFETCH_LENGTH
-            && let Some(chunk) = InboundChunk::decode(&mut reader)
-        {
-            batch.push(chunk);
-        }
+        InboundChunk::decode_batch(&mut reader, &mut batch);
         if batch.is_empty() {
             return Ok(0);
         }

@@ -7,7 +7,7 @@ use super::local_stalls::MIN_STALL_DURATION;
 use super::{Engine, Role};
 use crate::budget::Work;
 use crate::context::Context;
-use crate::handoff::{InputOwner, WorkerCommand};
+use crate::handoff::WorkerCommand;
 use crate::outbox::{MAX_OUTBOX_BYTES, Outbox};
 use crate::session::Session;
 use crate::slot::Slot;
@@ -141,7 +141,10 @@ impl<R: Role> Engine<R> {
         let is_usable = now < unusable_at;
         // The peer's answer may be among the input that waits for the core, or has waited for as long as this check.
         let has_timed_out = now >= close_at || (session.is_usable && !is_usable);
-        if R::IS_WORKER && has_timed_out && session.handoff.input_owner == InputOwner::AwaitedCore {
+        if R::IS_WORKER
+            && has_timed_out
+            && session.handoff.has_awaited_core_since(now.saturating_sub(MIN_STALL_DURATION))
+        {
             return Some(now + MIN_STALL_DURATION);
         }
         let must_postpone =

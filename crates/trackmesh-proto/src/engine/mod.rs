@@ -11,6 +11,7 @@ mod output;
 mod role;
 mod snapshot;
 mod suspension;
+mod worker_input;
 
 use self::check_schedule::CheckSchedule;
 pub(crate) use self::role::Role;
@@ -100,7 +101,7 @@ impl<R: Role> Engine<R> {
         self.advance_clock(now);
         if let Some(slot) = self.node.find_slot(session)
             && reason.code == CloseCode::ConnectionLost
-            && !self.node.sessions[slot].backlog.is_empty()
+            && self.node.sessions[slot].has_unhandled_input()
         {
             self.node.sessions[slot].deferred_close.get_or_insert(reason);
             return;

@@ -1,9 +1,8 @@
 //! The short path for batches of chunks that continue their live streams. `store/append.rs` describes its two phases.
 
 use super::Requester;
-use crate::Timestamp;
 use crate::context::Context;
-use crate::store::{Append, InboundChunk, TrackId, TrackStore};
+use crate::store::{Append, Appender, EntryId, InboundChunk, TrackId, TrackStore};
 
 /// A step of a prefetch, which is taken for several records before the next.
 #[derive(Clone, Copy, Debug)]
@@ -55,11 +54,10 @@ impl Requester {
 
     /// Appends the leading `chunks` that need no [`Self::start_chunk`], and returns their number.
     #[inline]
-    pub fn append_chunks(&self, now: Timestamp, store: &TrackStore, chunks: &[InboundChunk<'_>]) -> usize {
+    pub fn append_chunks(&self, mut appender: Appender<'_>, chunks: &[InboundChunk<'_>]) -> usize {
         if self.fetches.is_repairing() {
             return 0;
         }
-        let mut appender = store.start_appends(now, self.slot);
         let append_chunk = |chunk: &&InboundChunk<'_>| {
             chunk.route.filter(|_| chunk.chunk.first_seq.is_none()).is_some_and(|route| {
                 let inbound = &self.tracks[route.1];
@@ -68,6 +66,11 @@ impl Requester {
             })
         };
         chunks.iter().take_while(append_chunk).count()
+    }
+
+    #[inline]
+    pub fn prefetch_track(&self, entry: EntryId) {
+        self.tracks.prefetch(entry);
     }
 
     /// Follows [`TrackStore::commit_append`].

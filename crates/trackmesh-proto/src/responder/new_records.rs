@@ -62,15 +62,15 @@ impl NewRecords {
     ) {
         self.has_new_rate = track.has_new_rate;
         let Self { record_count, frame_count, payload_bytes, .. } = *self;
-        self.chunk = encoded_records.filter(|_| !self.is_repair).and_then(|bytes| {
-            recent_chunks.push(&RecentChunk {
+        if let Some(bytes) = encoded_records.filter(|_| !self.is_repair) {
+            self.chunk = recent_chunks.push(&RecentChunk {
                 alias: track.alias,
                 first_seq: Seq(self.end.0 - record_count),
                 arrival: now,
                 queue_delay: track.queue_delay,
                 run: RecordRun { bytes, record_count, frame_count, payload_bytes },
-            })
-        });
+            });
+        }
     }
 }
 

@@ -189,8 +189,10 @@ impl Responder {
         first_record: CachedRecord<'_>,
         batch: &mut Batch<'_>,
     ) -> u64 {
+        // The log may have later records, which await their commit.
+        let max_records = track.known_end - self.cursors[entry].next_seq;
         let (run, cursor) =
-            (first_record.get_run(u64::MAX, batch.count_free_bytes()), &mut self.cursors[entry]);
+            (first_record.get_run(max_records, batch.count_free_bytes()), &mut self.cursors[entry]);
         let queue_delay = cursor.get_queue_delay(context.now, track.queue_delay, first_record.get_arrival());
         let chunk_bytes = batch.write_cached_chunk(&run.to_chunk(track.alias, queue_delay), first_record);
         count_run(&run, chunk_bytes, &mut self.state, &mut context.statistics);

@@ -1,6 +1,7 @@
 //! One session's handshake state and byte counts.
 
 mod backlog;
+mod deferred_input;
 mod failure_detector;
 mod heartbeats;
 mod link_delay;
@@ -9,6 +10,7 @@ mod send_window;
 mod table;
 
 use self::backlog::Backlog;
+pub(crate) use self::deferred_input::DeferredInput;
 pub(crate) use self::failure_detector::FailureDetector;
 pub(crate) use self::heartbeats::HeartbeatNeed;
 use self::heartbeats::{Heartbeats, MAX_HEARTBEAT_INTERVAL};
@@ -151,6 +153,11 @@ impl Session {
     /// Returns the bytes of the chunks that have been sent.
     pub fn count_record_bytes(&self) -> u64 {
         self.detector.count_sent_bytes() - self.control_bytes_sent
+    }
+
+    /// Returns whether whole messages may be waiting for a work budget, or for the core.
+    pub fn has_unhandled_input(&self) -> bool {
+        !self.backlog.is_empty() || self.handoff.deferred_input.is_some()
     }
 
     /// Returns whether it is established and usable.

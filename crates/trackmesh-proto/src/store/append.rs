@@ -10,15 +10,22 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use super::{EntryId, Track, TrackId, TrackStore};
-use crate::cache::{Segment, SegmentWriter, TrackStatus};
+use smallvec::SmallVec;
+
+use super::{EntryId, PREFETCH_LENGTH, Track, TrackId, TrackStore};
+use crate::cache::{RecordRun, Segment, SegmentWriter, TrackStatus};
 use crate::limits::MAX_SEQ;
+use crate::recent_chunks::{ChunkId, RecentChunk, RecentChunks};
 use crate::slot::Slot;
 use crate::wire::{Chunk, Reader, RecordTotals};
 use crate::{Seq, Timestamp};
 
 /// Chunks of one track that arrive at most this far apart form a burst.
 const BURST_INTERVAL: Duration = Duration::from_millis(1);
+/// Workers append no more while this much input awaits its commit, because the cache's budget does not include it.
+const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
+/// A worker tries this often to get the writer. Its holder needs a few microseconds, unless it has been preempted.
+const MAX_LOCK_ATTEMPTS: usize = 1_000;
 
 /// A decoded chunk of a session's input.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +44,16 @@ impl<'a> InboundChunk<'a> {
         let (old_length, mut totals) = (reader.len(), RecordTotals::default());
         let chunk = Chunk::decode_and_count(reader, &mut totals).ok()?;
         Some(Self { chunk, totals, encoded_bytes: (old_length - reader.len()) as u32, route: None })
+    }
+
+    /// Fills `batch` with the chunks at the start of `reader`.
+    #[inline(always)]
+    pub fn decode_batch(reader: &mut Reader<'a>, batch: &mut SmallVec<[Self; PREFETCH_LENGTH]>) {
+        while batch.len() < PREFETCH_LENGTH
+            && let Some(chunk) = Self::decode(reader)
+        {
+            batch.push(chunk);
+        }
     }
 }
 
@@ -72,6 +89,8 @@ pub(crate) struct Append {
     pub totals: RecordTotals,
     pub encoded_bytes: u32,
     pub delays: ChunkDelays,
+    /// The copy that a worker has made.
+    pub chunk: Option<ChunkId>,
     previous_write: Timestamp,
     new_segment_count: u8,
 }
@@ -82,7 +101,7 @@ impl Append {
     }
 }
 
-/// The state that only the ingesting thread uses. Its lock is never contended.
+/// The state that only ingest uses. Its lock is contended only by workers that append at the same time.
 #[derive(Debug)]
 pub(super) struct SharedWriter(Mutex<WriterState>);
 
@@ -92,12 +111,21 @@ struct WriterState {
     /// The appends that await their commit, oldest first, and the segments that they have allocated.
     appends: VecDeque<Append>,
     new_segments: VecDeque<Arc<Segment>>,
+    /// The workers' copies, which join the store's at their commit.
+    new_chunks: RecentChunks,
+    uncommitted_bytes: usize,
 }
 
 impl SharedWriter {
     pub fn new(max_segment_bytes: usize) -> Self {
-        let (appends, new_segments) = Default::default();
-        Self(Mutex::new(WriterState { writer: SegmentWriter::new(max_segment_bytes), appends, new_segments }))
+        let (appends, new_segments, new_chunks, uncommitted_bytes) = Default::default();
+        Self(Mutex::new(WriterState {
+            writer: SegmentWriter::new(max_segment_bytes),
+            appends,
+            new_segments,
+            new_chunks,
+            uncommitted_bytes,
+        }))
     }
 
     #[inline]
@@ -120,6 +148,7 @@ pub(crate) struct Appender<'a> {
     state: MutexGuard<'a, WriterState>,
     now: Timestamp,
     slot: Slot,
+    copies_chunks: bool,
 }
 
 impl Appender<'_> {
@@ -139,11 +168,11 @@ impl Appender<'_> {
         if !is_in_order || track.is_ended || chunk.totals.has_end || next_seq.0 > MAX_SEQ / 2 {
             return false;
         }
-        let WriterState { writer, appends, new_segments } = &mut *self.state;
-        let (old_segment_count, mut previous_write) = (new_segments.len(), now);
+        let WriterState { writer, appends, new_segments, new_chunks, uncommitted_bytes } = &mut *self.state;
+        let (old_segment_count, mut previous_write, mut queue_delay) = (new_segments.len(), now, 0);
         let get_status = |status: TrackStatus, last_write| {
             previous_write = last_write;
-            let queue_delay = delays.merge_queue_delay(now, status.queue_delay, Some(last_write));
+            queue_delay = delays.merge_queue_delay(now, status.queue_delay, Some(last_write));
             TrackStatus { queue_delay, ..track.get_status() }
         };
         let Some(end_seq) = track.log.append_chunk((writer, new_segments), now, &chunk.chunk, get_status)
@@ -152,6 +181,24 @@ impl Appender<'_> {
         };
         let InboundChunk { totals, encoded_bytes, .. } = *chunk;
         let new_segment_count = (new_segments.len() - old_segment_count) as u8;
+        let mut copy = None;
+        if self.copies_chunks {
+            *uncommitted_bytes += encoded_bytes as usize + size_of::<Append>();
+            let run = RecordRun {
+                bytes: chunk.chunk.bytes,
+                record_count: totals.record_count.into(),
+                frame_count: totals.frame_count.into(),
+                payload_bytes: totals.payload_bytes.into(),
+            };
+            let first_seq = Seq(end_seq.0 - run.record_count);
+            copy = new_chunks.push(&RecentChunk {
+                alias: track.alias,
+                first_seq,
+                arrival: now,
+                queue_delay,
+                run,
+            });
+        }
         appends.push_back(Append {
             id,
             slot,
@@ -160,6 +207,7 @@ impl Appender<'_> {
             totals,
             encoded_bytes,
             delays,
+            chunk: copy,
             previous_write,
             new_segment_count,
         });
@@ -171,7 +219,37 @@ impl TrackStore {
     /// Starts to append chunks that have arrived on the session in `slot`.
     #[inline]
     pub fn start_appends(&self, now: Timestamp, slot: Slot) -> Appender<'_> {
-        Appender { store: self, state: self.writer.0.lock().expect("no append has panicked"), now, slot }
+        Appender {
+            store: self,
+            state: self.writer.0.lock().expect("no append has panicked"),
+            now,
+            slot,
+            copies_chunks: false,
+        }
+    }
+
+    /// Like [`Self::start_appends`], for a worker. [`Self::publish_new_chunks`] must precede their commit.
+    /// Returns `None` if the core should append them instead.
+    #[inline]
+    pub fn try_start_worker_appends(&self, now: Timestamp, slot: Slot) -> Option<Appender<'_>> {
+        let try_lock = |_| self.writer.0.try_lock().inspect_err(|_| std::hint::spin_loop()).ok();
+        let mut state = (0..MAX_LOCK_ATTEMPTS).find_map(try_lock)?;
+        state.new_chunks.continue_numbers(&self.recent_chunks);
+        let has_capacity = state.uncommitted_bytes < MAX_UNCOMMITTED_BYTES;
+        has_capacity.then_some(Appender { store: self, state, now, slot, copies_chunks: true })
+    }
+
+    /// Moves the workers' copies of chunks to `recent_chunks`. Returns whether any append awaits its commit.
+    pub fn publish_new_chunks(&mut self, now: Timestamp) -> bool {
+        let state = self.writer.get_state();
+        self.recent_chunks.take_blocks(now, &mut state.new_chunks);
+        std::mem::take(&mut state.uncommitted_bytes) > 0
+    }
+
+    /// Returns the append that follows the next `index` commits.
+    #[inline]
+    pub fn peek_append(&mut self, index: usize) -> Option<Append> {
+        self.writer.get_state().appends.get(index).copied()
     }
 
     /// Commits the oldest append, and returns it.

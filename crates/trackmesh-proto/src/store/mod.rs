@@ -26,7 +26,7 @@ use std::sync::Arc;
 use slab::Slab;
 
 use self::append::SharedWriter;
-pub(crate) use self::append::{Append, ChunkDelays, InboundChunk};
+pub(crate) use self::append::{Append, Appender, ChunkDelays, InboundChunk};
 use self::candidates::Tier;
 pub(crate) use self::epoch_start::EpochStart;
 use self::epochs::EpochIndex;

@@ -99,6 +99,9 @@ impl Forwarder {
                 self.change_interest(context, key, Change::Remove);
             }
             CoreRequest::ExamineListing(key) => self.examine_listing(context, key),
+            // A commit may have followed a worker's request. It also wakes the cursor.
+            CoreRequest::FetchRecords(missing)
+                if self.inbound_state.store[missing.track].log.get(missing.seqs.start).is_some() => {}
             CoreRequest::FetchRecords(missing) => self.request_records(context, missing),
             CoreRequest::KeepLocalTracks => {
                 self.inbound_state.local_tracks.serve_until(context.now + context.timers.grace_period)

@@ -32,40 +32,44 @@ impl Forwarder {
     #[inline]
     pub fn append_chunks(&mut self, context: &mut Context, slot: Slot, chunks: &[InboundChunk<'_>]) -> usize {
         let InboundState { store, fan_in, .. } = &self.inbound_state;
-        let (count, is_publisher) =
-            (fan_in[slot].append_chunks(context.now, store, chunks), fan_in.is_publisher(slot));
-        let mut chunks = chunks.iter();
-        while let Some(append) = self.inbound_state.store.commit_append(context.now) {
-            let InboundState { store, fan_in, .. } = &mut self.inbound_state;
-            let (Append { id, slot, entry, .. }, requester) = (append, &mut fan_in[append.slot]);
-            requester.commit_append(context, store, &append);
-            if !is_publisher {
-                self.samples.add_chunk(
-                    context,
-                    slot,
-                    &requester[entry],
-                    append.delays.lag,
-                    append.encoded_bytes as usize,
-                );
-            } else {
-                if append.totals.has_group_start {
-                    store.index_groups(id, append.get_first_seq());
-                }
-                store.measure_published_rate(context.now, id);
-            }
-            let encoded_records = chunks.next().map(|inbound| inbound.chunk.bytes);
-            self.offer_records(
-                context,
-                id,
-                NewRecords::from_totals(append.end_seq, append.totals),
-                encoded_records,
-            );
-            if is_publisher {
-                self.observe_published_records(context, slot, id);
-            }
-            self.update_pauses(context, id);
-        }
+        let count = fan_in[slot].append_chunks(store.start_appends(context.now, slot), chunks);
+        chunks[..count].iter().for_each(|inbound| self.commit_append(context, Some(inbound.chunk.bytes)));
         count
+    }
+
+    /// Commits the oldest append. `encoded_records` are its records, unless a worker has already copied them.
+    #[inline(always)]
+    pub(super) fn commit_append(&mut self, context: &mut Context, encoded_records: Option<&[u8]>) {
+        let append =
+            self.inbound_state.store.commit_append(context.now).expect("an append awaits its commit");
+        let InboundState { store, fan_in, .. } = &mut self.inbound_state;
+        let is_publisher = fan_in.is_publisher(append.slot);
+        let (Append { id, slot, entry, .. }, requester) = (append, &mut fan_in[append.slot]);
+        requester.commit_append(context, store, &append);
+        if !is_publisher {
+            self.samples.add_chunk(
+                context,
+                slot,
+                &requester[entry],
+                append.delays.lag,
+                append.encoded_bytes as usize,
+            );
+        } else {
+            if append.totals.has_group_start {
+                store.index_groups(id, append.get_first_seq());
+            }
+            store.measure_published_rate(context.now, id);
+        }
+        self.offer_records(
+            context,
+            id,
+            NewRecords { chunk: append.chunk, ..NewRecords::from_totals(append.end_seq, append.totals) },
+            encoded_records,
+        );
+        if is_publisher {
+            self.observe_published_records(context, slot, id);
+        }
+        self.update_pauses(context, id);
     }
 
     /// Passes new `records` of track `id` to its readers. See [`NewRecords::finish`].

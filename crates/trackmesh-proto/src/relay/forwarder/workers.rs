@@ -3,8 +3,13 @@
 use super::Forwarder;
 use crate::WorkerId;
 use crate::context::Context;
+use crate::relay::inbound_state::InboundState;
+use crate::requester::PrefetchStage;
 use crate::routing::Router;
 use crate::slot::Slot;
+
+/// The number of appends whose tracks are being loaded into the CPU cache while one is committed.
+const PREFETCH_DISTANCE: usize = 8;
 
 impl Forwarder {
     pub fn add_worker(&mut self) {
@@ -14,6 +19,23 @@ impl Forwarder {
     pub fn move_session(&mut self, context: &mut Context, slot: Slot, worker: Option<WorkerId>) {
         self.fan_out.move_session(context, &self.inbound_state.feed, slot, worker);
         self.inbound_state.feed.is_enabled = true;
+    }
+
+    /// Commits what the workers have appended. It must precede any other change of the store.
+    pub fn commit_worker_appends(&mut self, context: &mut Context) {
+        if !self.inbound_state.store.publish_new_chunks(context.now) {
+            return;
+        }
+        while self.inbound_state.store.peek_append(0).is_some() {
+            let InboundState { store, fan_in, .. } = &mut self.inbound_state;
+            if let Some(append) = store.peek_append(PREFETCH_DISTANCE) {
+                store[append.id].prefetch_live_fields();
+                fan_in[append.slot].prefetch_track(append.entry);
+                self.fan_out.prefetch_readers(append.id, PrefetchStage::Entries);
+            }
+            self.commit_append(context, None);
+        }
+        self.enforce_cache_limit(context);
     }
 
     /// Handles all that the workers' responders have requested, and drops the new records that all have seen.

@@ -1,6 +1,7 @@
 //! The start and the end of an exclusive section, in which the core has the state of every worker.
 
 use super::{IS_DETACHED, IS_NOT_RUNNING, RelayWorker};
+use crate::budget::WorkBudget;
 use crate::context::Context;
 use crate::engine::{Engine, Role};
 use crate::handoff::WorkerRequest;
@@ -37,6 +38,12 @@ impl RelayCore {
 
     /// Follows [`Self::attach_worker`] for every worker. The core is then in a state that one thread could have reached.
     pub fn handle_worker_requests(&mut self, now: Timestamp) {
+        // `update` may close every session after a stall, and needs the previous time to notice one.
+        let Engine { node: Node { context, .. }, role: relay, .. } = &mut self.0;
+        let previous_time = context.now;
+        (context.now, context.budget) = (now.max(previous_time), WorkBudget::default());
+        relay.forwarder.commit_worker_appends(context);
+        context.now = previous_time;
         self.0.update(now, |relay, node| {
             relay.forwarder.handle_worker_requests(&mut node.context, &relay.router)
         });

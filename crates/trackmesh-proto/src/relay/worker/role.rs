@@ -13,7 +13,7 @@ use crate::relay::role::Relay;
 use crate::responder::{Responder, RouteChanges};
 use crate::session::{HeartbeatNeed, Session};
 use crate::slot::Slot;
-use crate::store::TrackStore;
+use crate::store::{InboundChunk, TrackStore};
 use crate::timer::Timer;
 use crate::wire::{Chunk, Hello, Message, SessionMessage, TrackMessage};
 use crate::{CloseReason, PeerKind, SessionId};
@@ -106,8 +106,24 @@ impl Role for WorkerRole<'_> {
         Ok(())
     }
 
+    #[inline]
+    fn resolve_chunks(&self, slot: Slot, chunks: &mut [InboundChunk<'_>]) {
+        self.inbound_state.fan_in[slot].resolve_chunks(&self.inbound_state.store, chunks, |_, _| {});
+    }
+
+    #[inline]
+    fn append_chunks(&mut self, context: &mut Context, slot: Slot, chunks: &[InboundChunk<'_>]) -> usize {
+        let InboundState { store, fan_in, .. } = self.inbound_state;
+        let is_allowed =
+            !chunks.is_empty() && self.relay.origin_tracks.expired_publishers.check_session(slot).is_ok();
+        let appender = is_allowed.then(|| store.try_start_worker_appends(context.now, slot)).flatten();
+        let count = appender.map_or(0, |appender| fan_in[slot].append_chunks(appender, chunks));
+        self.has_urgent_request |= count > 0;
+        count
+    }
+
     fn handle_chunk(&mut self, _: &mut Context, _: Slot, _: &Chunk<'_>, _: usize) -> Result<(), CloseReason> {
-        unreachable!("a worker does not accept chunks")
+        unreachable!("a worker appends or defers each chunk")
     }
 
     fn handle_track_message(

@@ -83,7 +83,7 @@ impl InboundTracks {
     #[inline]
     pub fn append_chunks(&mut self, context: &mut Context, slot: Slot, chunks: &[InboundChunk<'_>]) -> usize {
         let Ok(requester) = find_requester(&mut self.links, slot) else { return 0 };
-        let count = requester.append_chunks(context.now, &self.store, chunks);
+        let count = requester.append_chunks(self.store.start_appends(context.now, slot), chunks);
         while let Some(append) = self.store.commit_append(context.now) {
             requester.commit_append(context, &self.store, &append);
             self.events.push_back(FeedEvent::TrackReadable(append.id));
