@@ -168,7 +168,8 @@ impl Recalls {
                 continue;
             }
             let wait = self.waits.entry(slot).or_insert(Wait { started_at: context.now, prefixes: None });
-            if !wait.poll_listing(interest, inbound_tracks, slot) {
+            // Edits can remove all that a wait needs before the relay's `HELLO` has arrived.
+            if !wait.poll_listing(interest, inbound_tracks, slot) || sessions[slot].peer.is_none() {
                 continue;
             }
             let started_at = self.waits.remove(&slot).expect("`slot` has a wait").started_at;

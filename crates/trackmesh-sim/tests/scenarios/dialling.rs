@@ -38,3 +38,28 @@ fn silent_fallback_does_not_delay_the_return_to_a_restarted_relay() {
         assert!(recovery_time.unwrap() <= seconds(1));
     }
 }
+
+/// Edits follow `HELLO` at once, so a session can be active, and be the only one, before its relay has answered.
+#[test]
+fn subscriber_survives_a_crash_of_its_fallback_while_its_first_relay_has_not_answered()
+-> Result<(), Violation> {
+    let mut simulation = Simulation::new(1);
+    let [first, fallback] = ["first", "fallback"].map(|id| simulation.world.add_relay(id));
+    let publisher = simulation.world.add_publisher("publisher", &[first]);
+    simulation.run_for(seconds(3))?;
+    simulation.begin_faults();
+    simulation.world.pause_node(first);
+    let subscriber = simulation.world.add_subscriber("subscriber", &[first, fallback]);
+    for prefix in ["/cup", "/league"] {
+        simulation.run_for(millis(200))?;
+        simulation.set_interest(subscriber, &[prefix]);
+    }
+    simulation.run_for(millis(800))?;
+
+    simulation.world.crash_node(fallback);
+    simulation.run_for(millis(300))?;
+
+    simulation.world.resume_node(first);
+    simulation.publish_track(publisher, "/league/match-17/cam-4", TrackPattern::VIDEO);
+    simulation.end_faults(RECOVERY_TIME)
+}
