@@ -68,11 +68,7 @@ pub(crate) fn run_until_signal<T>(future: impl Future<Output = Result<T>>) -> Re
 pub(crate) fn build_runtime() -> Result<tokio::runtime::Runtime> {
     raise_descriptor_limit()?;
     // The workers parse the admin API's answers, which must not delay a fault on this thread.
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    // With thousands of clients, most accesses to their state miss the TLB (`journal/client-cost.md`).
-    #[cfg(target_env = "gnu")]
-    runtime.spawn(trackmesh_service::maintain_huge_pages());
-    Ok(runtime)
+    Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?)
 }
 
 /// SIGINT and SIGTERM.

@@ -1,4 +1,4 @@
-//! Moves the densely used memory of a large process to huge pages (`journal/cache-memory.md`).
+//! Moves the densely used memory of a large, busy process to huge pages (`journal/cache-memory.md`).
 //!
 //! Most accesses to a track miss the TLB. Huge pages on every fault would multiply the memory of an idle relay, and let
 //! a fault wait for compaction, so a background thread converts the ranges that are already in use.
@@ -15,6 +15,11 @@ const MIN_PAGE_BYTES: usize = 4096;
 const MIN_RESIDENT_BYTES: usize = 64 << 20;
 /// A range with fewer resident pages stays as it is, which bounds the added memory.
 const MIN_RESIDENT_FRACTION: f64 = 0.875;
+/// A conversion blocks the process's page faults, which can take 100 ms in a virtual machine. A process that uses fewer
+/// cores has no need of the CPU time that it saves.
+const MIN_BUSY_CORES: f64 = 0.75;
+/// The unit of the times in `/proc`.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Without growth by this fraction of the resident memory, only one check in [`CHECKS_PER_PASS`] converts.
 const GROWTH_DIVISOR: usize = 32;
@@ -22,12 +27,18 @@ const CHECKS_PER_PASS: u32 = 15;
 
 /// Runs for the life of the process. A small one costs a read of `/proc/self/statm` at each check.
 pub async fn maintain_huge_pages() -> Infallible {
-    let (mut converted_bytes, mut skipped_count) = (0, 0);
+    let (mut converted_bytes, mut skipped_count, mut cpu_time) = (0, 0, Duration::ZERO);
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let Some(resident_bytes) = read_resident_bytes().filter(|bytes| *bytes >= MIN_RESIDENT_BYTES) else {
             continue;
         };
+        let previous_cpu_time = std::mem::replace(&mut cpu_time, read_cpu_time().unwrap_or_default());
+        if previous_cpu_time.is_zero()
+            || cpu_time < previous_cpu_time + CHECK_INTERVAL.mul_f64(MIN_BUSY_CORES)
+        {
+            continue;
+        }
         skipped_count += 1;
         if resident_bytes > converted_bytes + converted_bytes / GROWTH_DIVISOR
             || skipped_count >= CHECKS_PER_PASS
@@ -50,6 +61,13 @@ fn get_page_bytes() -> usize {
 fn read_resident_bytes() -> Option<usize> {
     let page_count: usize = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(page_count * get_page_bytes())
+}
+
+/// Returns the sum of `utime` and `stime` over all threads.
+fn read_cpu_time() -> Option<Duration> {
+    let status = fs::read_to_string("/proc/self/stat").ok()?;
+    let times = status.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    times.map(|tick_count| Some(CLOCK_TICK * tick_count.parse::<u32>().ok()?)).sum()
 }
 
 fn collapse_dense_ranges() -> io::Result<()> {
