@@ -1,6 +1,6 @@
 //! Who may have a session, and what a client's token permits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -76,6 +76,8 @@ pub(super) struct Admission {
     authorizer: Option<Arc<dyn Authorizer>>,
     /// One for each admitted publisher, subscriber and watcher.
     grants: BTreeMap<SessionId, Grant>,
+    /// The tokens that have not expired. A step of the wall clock keeps their order, so only the first is polled.
+    expiries: BTreeSet<(SystemTime, SessionId)>,
 }
 
 impl Admission {
@@ -114,21 +116,42 @@ impl Admission {
                 return Err(CloseReason::new(CloseCode::Unauthenticated, "this relay has no token keys"));
             }
         };
-        let delay = self.read_check_delay(&grant).or(grant.lifetime);
+        self.remove_expiry(context, session.id);
+        self.expiries.extend(grant.identity.expiry.map(|expiry| (expiry, session.id)));
+        let delay = self.read_check_delay(session.id, &grant).or(grant.lifetime);
         context.start_timer(Timer::Token(session.id), delay.unwrap_or(Duration::MAX));
         self.grants.insert(session.id, grant);
         Ok(())
     }
 
     /// Starts [`Timer::Token`] again, unless the token has expired by the authorizer's clock.
-    pub fn try_defer_expiry(&self, context: &mut Context, session: SessionId) -> bool {
-        let delay = self.get_grant(session).and_then(|grant| self.read_check_delay(grant));
+    pub fn try_defer_expiry(&mut self, context: &mut Context, session: SessionId) -> bool {
+        let delay = self.get_grant(session).and_then(|grant| self.read_check_delay(session, grant));
         let delay = delay.filter(|delay| !delay.is_zero());
-        delay.inspect(|delay| context.start_timer(Timer::Token(session), *delay)).is_some()
+        match delay {
+            Some(delay) => context.start_timer(Timer::Token(session), delay),
+            None => self.remove_expiry(context, session),
+        }
+        delay.is_some()
     }
 
-    fn read_check_delay(&self, grant: &Grant) -> Option<Duration> {
-        Some(self.authorizer.as_ref()?.read_lifetime(&grant.identity)?.min(EXPIRY_CHECK_INTERVAL))
+    fn read_check_delay(&self, session: SessionId, grant: &Grant) -> Option<Duration> {
+        let lifetime = self.authorizer.as_ref()?.read_lifetime(&grant.identity)?;
+        let entry = grant.identity.expiry.map(|expiry| (expiry, session));
+        let has_earlier_token = entry
+            .is_some_and(|entry| self.expiries.first() != Some(&entry) && self.expiries.contains(&entry));
+        Some(if has_earlier_token { lifetime } else { lifetime.min(EXPIRY_CHECK_INTERVAL) })
+    }
+
+    /// Stops polling for the token of `session`, and starts for the token that then expires first.
+    fn remove_expiry(&mut self, context: &mut Context, session: SessionId) {
+        if let Some(expiry) = self.get_grant(session).and_then(|grant| grant.identity.expiry)
+            && self.expiries.remove(&(expiry, session))
+            && let Some(&(_, first)) = self.expiries.first().filter(|first| **first > (expiry, session))
+            && let Some(delay) = self.read_check_delay(first, &self.grants[&first])
+        {
+            context.start_timer(Timer::Token(first), delay);
+        }
     }
 
     /// Fails if `session` was admitted with a token that the authorizer no longer accepts.
@@ -141,6 +164,7 @@ impl Admission {
     }
 
     pub fn remove_session(&mut self, context: &mut Context, session: SessionId) {
+        self.remove_expiry(context, session);
         self.grants.remove(&session);
         context.timer_table.stop(Timer::Token(session));
     }
@@ -176,4 +200,60 @@ pub(super) fn check_relay(
         _ => return Ok(()),
     };
     Err(CloseReason::new(code, detail))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use super::*;
+    use crate::wire::Token;
+    use crate::{Endpoint, PeerKind, RelayConfig, RelayCore, SessionEvent, SessionOptions, Timestamp};
+
+    /// A token is its expiry, in seconds of `wall_time`.
+    #[derive(Default)]
+    struct ClockAuthorizer {
+        wall_time: AtomicU64,
+        read_count: AtomicU64,
+    }
+
+    impl Authorizer for ClockAuthorizer {
+        fn authorize(&self, token: &str) -> Result<Grant, CloseReason> {
+            let expiry = Some(SystemTime::UNIX_EPOCH + Duration::from_secs(token.parse().unwrap()));
+            Ok(Grant { identity: TokenIdentity { expiry, ..Default::default() }, ..Grant::unrestricted() })
+        }
+
+        fn read_lifetime(&self, identity: &TokenIdentity) -> Option<Duration> {
+            self.read_count.fetch_add(1, Relaxed);
+            let now = SystemTime::UNIX_EPOCH + Duration::from_secs(self.wall_time.load(Relaxed));
+            Some(identity.expiry?.duration_since(now).unwrap_or_default())
+        }
+    }
+
+    #[test]
+    fn polls_one_token_and_closes_all_that_a_clock_step_expires() {
+        let authorizer = Arc::new(ClockAuthorizer::default());
+        let mut relay = RelayCore::new(Timestamp::ZERO, RelayConfig::new("relay".parse().unwrap()), 1);
+        relay.set_authorizer(authorizer.clone());
+        for expiry in 100..120 {
+            let (id, mut input) =
+                (relay.open_session(Timestamp::ZERO, SessionOptions::default()), Vec::new());
+            let hello =
+                Hello { token: Token(expiry.to_string()), ..Hello::new(PeerKind::Subscriber, "client") };
+            SessionMessage::Hello(hello.into()).encode(&mut input);
+            relay.handle_input(Timestamp::ZERO, id, &input);
+        }
+        let mut count_closes_until = |time_ms| {
+            while relay.poll_timeout() <= Timestamp::ZERO + Duration::from_millis(time_ms) {
+                relay.handle_timeout(relay.poll_timeout());
+            }
+            let events = std::iter::from_fn(|| relay.poll_session_event());
+            events.filter(|event| matches!(event, SessionEvent::Closed { .. })).count()
+        };
+        authorizer.read_count.store(0, Relaxed);
+        assert_eq!(count_closes_until(900), 0);
+        authorizer.wall_time.store(104, Relaxed);
+        assert_eq!(count_closes_until(1_100), 5);
+        assert!(authorizer.read_count.load(Relaxed) <= 2 * 5);
+    }
 }
