@@ -72,7 +72,7 @@ impl Session {
     }
 
     /// If it returns false, readiness wakes the task.
-    fn is_readable(&self, context: &mut Context<'_>) -> bool {
+    pub fn is_readable(&self, context: &mut Context<'_>) -> bool {
         self.connection.get_socket().poll_read_ready(context).is_ready()
     }
 

@@ -57,8 +57,11 @@ impl SessionSet {
     /// Either reads one batch from each session or runs the timers, with a write before and after. Then it
     /// yields, so that the application gets the events.
     pub fn poll_event<R: Role>(&mut self, context: &mut Context<'_>, shared: &Shared<R>) -> Poll<StepEvent> {
+        let has_input = self.sessions.iter().any(|session| session.is_readable(context));
         let mut state = shared.lock();
-        state.role.prefetch_state();
+        if has_input {
+            state.role.prefetch_state();
+        }
         let now = read_clock();
         report_cpu_saturation(state.role.get_endpoint(), now);
         let should_read = !(state.role.is_input_paused() || state.is_timeout_due);
