@@ -68,6 +68,12 @@ impl Context {
         self.urgent.push(slot);
     }
 
+    /// Like [`Self::send_message`], but the message may wait for a shared write.
+    pub fn defer_message(&mut self, slot: Slot, message: SessionMessage<'static>) {
+        self.outboxes.entry(slot).or_default().push_message(message);
+        self.deferred.push(slot);
+    }
+
     /// Queues a message that is repeated if it is lost, unless the session has too many.
     pub fn try_send_message(&mut self, slot: Slot, message: SessionMessage<'static>) {
         if self.has_outbox_capacity(slot) {

@@ -1,13 +1,8 @@
 //! When a client needs the heartbeats of a standby session (L1, L5).
 
-use std::time::Duration;
-
 use super::{Client, Link};
 use crate::node::Node;
-use crate::session::{HeartbeatNeed, Session};
-
-/// An active session whose heartbeat is this late may soon fail.
-const SUSPICION_DELAY: Duration = Duration::from_millis(50);
+use crate::session::{HeartbeatNeed, SUSPICION_DELAY, Session};
 
 impl Client {
     /// `has_work` is whether the application has anything for an active session to carry.

@@ -177,7 +177,8 @@ impl<R: Role> Engine<R> {
     pub(super) fn update_heartbeat_request(&mut self, slot: Slot) {
         let (session, context) = (&self.node.sessions[slot], &self.node.context);
         if session.peer.as_ref().is_some_and(|peer| peer.accepts_heartbeat_interval) {
-            let request = self.role.get_heartbeat_need(&self.node, session).to_interval(&context.timers);
+            let need = self.role.get_heartbeat_need(&self.node, session);
+            let request = session.heartbeats.select_request(need, &context.timers, self.node.sessions.len());
             if request != session.heartbeats.get_local_request() {
                 self.change_heartbeat_request(slot, request);
             }
@@ -221,7 +222,15 @@ impl<R: Role> Engine<R> {
         session.heartbeats.is_ack_due
             || (self.node.sessions.is_dense()
                 && session.peer.is_some()
-                && context.now + self.get_tick_duration() * ACK_LEAD_TICKS >= self.get_ack_deadline(slot))
+                && context.now + self.get_ack_lead() >= self.get_ack_deadline(slot))
+    }
+
+    /// Returns how long before its deadline an `ACK` joins other output. The next shared write may be that far away.
+    #[inline]
+    fn get_ack_lead(&self) -> Duration {
+        let tick_duration = self.get_tick_duration();
+        (tick_duration * ACK_LEAD_TICKS)
+            .max(self.node.context.deferred.get_subscriber_delay() + tick_duration)
     }
 
     #[inline]

@@ -63,6 +63,11 @@ pub(crate) trait Role {
     /// output and heartbeat of the session, so a greater need with another cause must make the session writable.
     fn get_heartbeat_need(&self, node: &Node, session: &Session) -> HeartbeatNeed;
 
+    /// Returns the links of the whole relay, on all its threads.
+    fn count_links(&self) -> usize {
+        0
+    }
+
     /// Returns whether it relies on the acknowledgement of its own heartbeats, and so sends them all.
     fn needs_round_trips(&self, _session: &Session) -> bool {
         false

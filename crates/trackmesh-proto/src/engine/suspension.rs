@@ -58,8 +58,11 @@ impl<R: Role> Engine<R> {
             session.link_delay.written_after.max(previous_time + elapsed.min(MAX_CORRECTION) / 8 * 7);
         readings.truncate(MAX_RELAY_CLOCKS - 1);
         // It is up to two heartbeats early, and by the time for which this end may have sent none.
-        let max_error = 2 * context.timers.heartbeat_interval
-            + session.heartbeats.peer_request.min(HeartbeatNeed::Cleanup.to_interval(&context.timers));
+        let max_silence = match session.heartbeats.peer_request {
+            request if request < HeartbeatNeed::Idle.to_interval(&context.timers) => request,
+            _ => HeartbeatNeed::Cleanup.to_interval(&context.timers),
+        };
+        let max_error = 2 * context.timers.heartbeat_interval + max_silence;
         readings.push_front(ClockReading { origin, time_ms, written_after, max_error });
         if !correction.is_zero() {
             context.now = context.now + correction;

@@ -27,7 +27,10 @@ const SATURATED_RATIOS: Range<f32> = 0.75..0.9;
 const MAX_STRETCH_FACTOR: f32 = 5.0;
 const STRETCH_MULTIPLIERS: Range<f32> = 0.9..1.5;
 /// The host's load rises from 0 to 1 between these utilizations of its cores.
-const HOST_BUSY_RATIOS: Range<f32> = 0.25..0.6;
+const HOST_BUSY_RATIOS: Range<f32> = 0.15..0.3;
+/// Between these, a host that still lacks idle cores stretches the delays of subscribers by up to this factor.
+const HOST_SHORTAGE_RATIOS: Range<f32> = 0.35..0.55;
+const MAX_HOST_STRETCH_FACTOR: f32 = 3.0;
 /// The weight of one sample in that utilization.
 const HOST_SAMPLE_WEIGHT: f32 = 0.5;
 
@@ -63,8 +66,17 @@ impl Default for WriteBudget {
 impl WriteBudget {
     /// Returns 0 if the thread and its host have CPU time to spare, and at most 1.
     pub fn get_load(&self) -> f32 {
-        let Range { start, end } = HOST_BUSY_RATIOS;
-        ((self.host_busy_ratio - start) / (end - start)).clamp(self.thread_load, 1.0)
+        self.locate_host_ratio(HOST_BUSY_RATIOS).max(self.thread_load)
+    }
+
+    /// Returns 1, or more while the writes of full load leave the host too few idle cores for a surge of joins.
+    pub fn get_host_stretch_factor(&self) -> f32 {
+        1.0 + (MAX_HOST_STRETCH_FACTOR - 1.0) * self.locate_host_ratio(HOST_SHORTAGE_RATIOS)
+    }
+
+    /// Returns 0 at the start of the range, and 1 at its end.
+    fn locate_host_ratio(&self, Range { start, end }: Range<f32>) -> f32 {
+        ((self.host_busy_ratio - start) / (end - start)).clamp(0.0, 1.0)
     }
 
     /// Returns 1, or more while the thread cannot make even the writes of full load.

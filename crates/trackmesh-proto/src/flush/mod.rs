@@ -20,7 +20,9 @@ const LINK_DELAY: Duration = Duration::from_millis(16);
 const MAX_SUBSCRIBER_DELAY: Duration = Duration::from_millis(40);
 /// Group starts, and the subscribers of a saturated thread, wait this long for each waiting session: 25,000 writes a second.
 const WRITE_INTERVAL: Duration = Duration::from_micros(40);
-/// A group that starts this soon after a subscriber's edit may have been the newest at that edit.
+/// The links of a loaded relay, and the subscribers of a busy host, wait this long for each: 5,000 writes a second.
+const LOADED_WRITE_INTERVAL: Duration = Duration::from_micros(200);
+/// A group that starts this soon after an edit may have been the newest at that edit.
 const JOIN_DURATION: Duration = Duration::from_millis(250);
 /// The writes that share one wake-up, if that many sessions wait.
 const BATCH_LENGTH: usize = 32;
@@ -47,7 +49,7 @@ struct SlotState {
     class: Option<FlushClass>,
     /// Invalidates the entries of output that has been written for another reason.
     generation: u16,
-    /// Until when a group start is of [`FlushClass::GroupStart`].
+    /// Until when a join of its last edit may wait for a group start.
     joining_until: Timestamp,
 }
 
@@ -67,6 +69,10 @@ pub(crate) struct FlushQueue {
     /// The valid entries in each of `queues`.
     counts: [usize; 3],
     budget: WriteBudget,
+    /// As of the last flush.
+    subscriber_delay: Duration,
+    /// What the number of links calls for. Above [`LINK_DELAY`], they are mostly the last links of their paths.
+    hub_delay: Duration,
     /// The earliest time that [`Timers::flush_interval`] allows for the next flush.
     next_flush_at: Timestamp,
     /// The last result of [`Self::flush_sessions`].
@@ -91,14 +97,13 @@ impl FlushQueue {
             self.states.resize(slot.index() + 1, SlotState::default());
         }
         let state = &mut self.states[slot.index()];
-        (state.is_link, state.joining_until) =
-            (is_link, if is_link { Timestamp::MAX } else { Timestamp::ZERO });
+        (state.is_link, state.joining_until) = (is_link, Timestamp::ZERO);
     }
 
     /// Follows an edit from the established session in `slot`.
     pub fn handle_edit(&mut self, slot: Slot) {
         let state = &mut self.states[slot.index()];
-        state.joining_until = state.joining_until.max(self.now + JOIN_DURATION);
+        state.joining_until = self.now + JOIN_DURATION;
     }
 
     /// Queues the session in `slot`, unless it already waits.
@@ -111,8 +116,12 @@ impl FlushQueue {
 
     /// Like [`Self::push`], for output that has the start of a group.
     pub fn push_group_start(&mut self, slot: Slot) {
+        // A hub's links have so many group starts that they would set the rate of its writes.
+        let may_have_join = |state: &SlotState| {
+            self.now < state.joining_until || (state.is_link && self.hub_delay <= LINK_DELAY)
+        };
         match self.states.get(slot.index()) {
-            Some(state) if self.now < state.joining_until && state.class != Some(FlushClass::GroupStart) => {
+            Some(state) if may_have_join(state) && state.class != Some(FlushClass::GroupStart) => {
                 self.remove(slot);
                 self.insert_entry(slot, FlushClass::GroupStart);
             }
@@ -132,8 +141,16 @@ impl FlushQueue {
         }
     }
 
-    pub fn set_cpu_load(&mut self, load: CpuLoad) {
+    /// Returns the longest time for which the records of a subscriber now wait.
+    #[inline]
+    pub fn get_subscriber_delay(&self) -> Duration {
+        self.subscriber_delay
+    }
+
+    /// `link_count` is that of the whole relay.
+    pub fn set_cpu_load(&mut self, load: CpuLoad, link_count: usize) {
         self.budget.handle_cpu_load(load);
+        self.hub_delay = (LOADED_WRITE_INTERVAL * link_count as u32).mul_f32(self.budget.get_load());
     }
 
     /// Follows each write of `byte_count` bytes to the session in `slot`.
@@ -158,7 +175,8 @@ impl FlushQueue {
 
     /// Moves the sessions that are due to `writable`, and returns when to call it again.
     pub fn flush_sessions(&mut self, timers: &Timers, writable: &mut SlotQueue) -> Option<Timestamp> {
-        let (now, delays) = (self.now, FlushClass::ALL.map(|class| self.get_max_delay(timers, class)));
+        let (now, delays) = (self.now, self.compute_delays(timers));
+        self.subscriber_delay = delays[FlushClass::Subscriber as usize];
         self.budget.refill_tokens(now);
         if now >= self.next_flush_at && self.release_due_sessions(delays, writable) {
             // Counting from the old time permits two flushes in a row after a quiet interval.
@@ -237,22 +255,21 @@ impl FlushQueue {
         queue.front().copied()
     }
 
-    fn get_max_delay(&self, timers: &Timers, class: FlushClass) -> Duration {
-        let delay = match class {
-            FlushClass::GroupStart => {
-                (WRITE_INTERVAL * self.counts[class as usize] as u32).clamp(GROUP_START_DELAY, LINK_DELAY)
-            }
-            FlushClass::Link => LINK_DELAY,
-            FlushClass::Subscriber => {
-                LINK_DELAY + (MAX_SUBSCRIBER_DELAY - LINK_DELAY).mul_f32(self.budget.get_load())
-            }
-        };
-        let delay = delay.min(timers.get_max_flush_delay());
-        if class != FlushClass::Subscriber {
-            return delay;
-        }
+    /// Returns the longest wait of each class.
+    fn compute_delays(&self, timers: &Timers) -> [Duration; 3] {
+        let [group_start_count, _, subscriber_count] = self.counts.map(|count| count as u32);
+        let [group_start_delay, link_delay, delay] = [
+            (WRITE_INTERVAL * group_start_count).clamp(GROUP_START_DELAY, LINK_DELAY),
+            LINK_DELAY.max(self.hub_delay),
+            LINK_DELAY + (MAX_SUBSCRIBER_DELAY - LINK_DELAY).mul_f32(self.budget.get_load()),
+        ]
+        .map(|delay| delay.min(timers.get_max_flush_delay()));
         // Writes would otherwise take all the time that handshakes and joins need.
-        let stretched_delay = delay.mul_f32(self.budget.get_stretch_factor());
-        stretched_delay.min(WRITE_INTERVAL * self.counts[class as usize] as u32).max(delay)
+        let thread_delay =
+            delay.mul_f32(self.budget.get_stretch_factor()).min(WRITE_INTERVAL * subscriber_count);
+        let host_delay = delay
+            .mul_f32(self.budget.get_host_stretch_factor())
+            .min(LOADED_WRITE_INTERVAL * subscriber_count);
+        [group_start_delay, link_delay, delay.max(thread_delay).max(host_delay)]
     }
 }

@@ -28,7 +28,11 @@ impl Driver {
         for _ in 0..sample_count {
             let sampled_at = self.queue.now + SAMPLE_INTERVAL;
             self.queue.set_time(sampled_at);
-            self.queue.set_cpu_load(CpuLoad { sampled_at, run_ratio, wait_ratio: 0.0, host_busy_ratio });
+            let link_count = self.queue.states.iter().filter(|state| state.is_link).count();
+            self.queue.set_cpu_load(
+                CpuLoad { sampled_at, run_ratio, wait_ratio: 0.0, host_busy_ratio },
+                link_count,
+            );
         }
     }
 
@@ -62,6 +66,11 @@ impl Driver {
     }
 }
 
+fn push_for_join(queue: &mut FlushQueue, slot: Slot) {
+    queue.handle_edit(slot);
+    queue.push_group_start(slot);
+}
+
 #[test]
 fn sparse_frames_and_full_packets_are_written_at_once() {
     for (session_count, interval_ms, frame_bytes) in [(1, 2, 100), (100, 125, 100), (20, 2, 12_500)] {
@@ -78,7 +87,7 @@ fn small_frames_beyond_the_budget_wait_until_they_fill_a_packet() {
 
 #[test]
 fn busy_thread_or_host_spreads_few_writes_over_the_longest_delay() {
-    for (run_ratio, host_busy_ratio) in [(0.89, 0.0), (0.05, 0.9)] {
+    for (run_ratio, host_busy_ratio) in [(0.89, 0.0), (0.05, 0.35)] {
         let mut driver = Driver::new(4_000, false);
         driver.add_samples(3, run_ratio, host_busy_ratio);
         let totals = driver.run(20, 100, FlushQueue::push);
@@ -92,10 +101,6 @@ fn busy_thread_or_host_spreads_few_writes_over_the_longest_delay() {
 
 #[test]
 fn load_delays_neither_links_nor_the_group_starts_of_joins() {
-    let push_for_join: fn(&mut FlushQueue, Slot) = |queue, slot| {
-        queue.handle_edit(slot);
-        queue.push_group_start(slot);
-    };
     let cases = [
         (true, FlushQueue::push as fn(&mut FlushQueue, Slot), LINK_DELAY),
         (true, FlushQueue::push_group_start, GROUP_START_DELAY),
@@ -108,6 +113,27 @@ fn load_delays_neither_links_nor_the_group_starts_of_joins() {
         let totals = driver.run(2, 100, push);
         assert!((max_delay / 2..=max_delay).contains(&totals.max_delay), "case {index}: {totals:?}");
     }
+}
+
+#[test]
+fn host_without_idle_cores_stretches_the_delay_only_of_many_subscribers() {
+    for (session_count, max_write_count, max_delay_ms) in [(100, 2_700, 40), (4_000, 34_000, 120)] {
+        let mut driver = Driver::new(session_count, false);
+        driver.add_samples(4, 0.3, 0.9);
+        let totals = driver.run(20, 100, FlushQueue::push);
+        assert!(totals.write_count <= max_write_count, "{totals:?}");
+        assert!(totals.max_delay <= (max_delay_ms + 1) * MILLISECOND, "{totals:?}");
+    }
+}
+
+#[test]
+fn loaded_hub_batches_group_starts_unless_the_link_has_just_edited() {
+    let mut driver = Driver::new(400, true);
+    assert!(driver.run(10, 100, FlushQueue::push_group_start).max_delay <= LINK_DELAY);
+    driver.add_samples(4, 0.3, 0.4);
+    let totals = driver.run(10, 100, FlushQueue::push_group_start);
+    assert!(totals.write_count <= 400 * 18 && totals.max_delay <= 63 * MILLISECOND, "{totals:?}");
+    assert!(driver.run(10, 100, push_for_join).max_delay <= LINK_DELAY);
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod fan_in;
 mod fan_out;
 mod forwarder;
 mod grant_history;
+mod idle_links;
 mod inbound_state;
 mod lifecycle;
 mod link_snapshot;

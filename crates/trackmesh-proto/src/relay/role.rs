@@ -12,6 +12,7 @@ use super::admission::Admission;
 use super::delivery_reports::DeliveryReports;
 use super::denials::{Denials, forward_denial};
 use super::forwarder::{Forwarder, ForwarderEvent};
+use super::idle_links::IdleLinks;
 use super::lifecycle::{Phase, START_TIMEOUT};
 use super::load_admission::LoadAdmission;
 use super::origin::OriginTracks;
@@ -41,6 +42,7 @@ pub(super) struct Relay {
     pub router: Router,
     pub admission: Admission,
     pub load_admission: LoadAdmission,
+    pub idle_links: IdleLinks,
     pub denials: Denials,
     /// The one session with each neighbouring relay process.
     pub neighbours: BTreeMap<OriginId, SessionId>,
@@ -75,6 +77,7 @@ impl Relay {
             is_transit_enabled: false,
             admission: Admission::default(),
             load_admission: LoadAdmission::default(),
+            idle_links: IdleLinks::default(),
             neighbours: BTreeMap::new(),
             peak_neighbour_count: 0,
             hold_down_deadlines: BTreeMap::default(),
@@ -201,6 +204,7 @@ impl Relay {
             {
                 HeartbeatNeed::Idle
             }
+            PeerKind::Relay => self.compute_link_need(node, session, responder),
             _ => HeartbeatNeed::Failover,
         }
     }
@@ -430,12 +434,17 @@ impl Role for Relay {
         self.load_admission.handle_ack(context.now, slot, bytes_read);
     }
 
+    fn count_links(&self) -> usize {
+        self.neighbours.len()
+    }
+
     fn handle_cpu_load(&mut self, node: &mut Node, load: CpuLoad) {
         self.load_admission.handle_cpu_load(&mut node.context, load, &mut node.pending_closes);
     }
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.report_health(node);
+        self.check_idle_links(node);
         self.origin_tracks.long_outages.send_reports(node, self.forwarder.get_inbound_state());
         self.delivery_reports.observe_isolation(&node.context, self.isolated_at);
         self.delivery_reports.send_reports(&mut node.context, &self.forwarder);

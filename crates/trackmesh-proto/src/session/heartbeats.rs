@@ -11,6 +11,11 @@ pub(super) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
 /// Reading this much causes an `ACK` as if the peer had requested no longer interval.
 const MAX_UNACKNOWLEDGED_BYTES: u64 = 256 * 1024;
 
+/// A session whose heartbeat is this late may soon fail.
+pub(crate) const SUSPICION_DELAY: Duration = Duration::from_millis(50);
+/// A relay with more sessions doubles the intervals that it requests.
+pub(crate) const MAX_UNCROWDED_SESSIONS: usize = 1_024;
+
 /// How soon an end must notice that its peer has stopped. The discriminant is the interval, in `heartbeat_interval`s.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) enum HeartbeatNeed {
@@ -18,8 +23,8 @@ pub(crate) enum HeartbeatNeed {
     Failover = 1,
     /// It would only stop sending records.
     Cleanup = 4,
-    /// The session carries nothing, and is checked when that changes. With a longer interval, a half-open session would
-    /// outlast the 6 s in which a mesh recovers from a fault.
+    /// The session carries nothing, and is checked when that changes. A half-open one closes within the 6 s in which a
+    /// mesh recovers from a fault, unless its relay has over [`MAX_UNCROWDED_SESSIONS`].
     Idle = 16,
 }
 
@@ -98,6 +103,18 @@ impl Heartbeats {
     #[inline]
     pub fn get_local_request(&self) -> Duration {
         self.local_request
+    }
+
+    /// Returns the interval to request for `need`, from an endpoint with `session_count` sessions.
+    #[inline]
+    pub fn select_request(&self, need: HeartbeatNeed, timers: &Timers, session_count: usize) -> Duration {
+        let interval = need.to_interval(timers);
+        let doubled_interval = (2 * interval).min(MAX_HEARTBEAT_INTERVAL);
+        // A falling count must not cause a `PING` on every session. Equal requests let both heartbeats share a wake-up.
+        let is_doubled = session_count > MAX_UNCROWDED_SESSIONS
+            || self.local_request == doubled_interval
+            || self.peer_request == doubled_interval;
+        if is_doubled { doubled_interval } else { interval }
     }
 
     pub fn set_local_request(&mut self, interval: Duration) {

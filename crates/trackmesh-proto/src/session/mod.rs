@@ -12,7 +12,7 @@ mod table;
 use self::backlog::Backlog;
 pub(crate) use self::deferred_input::DeferredInput;
 pub(crate) use self::failure_detector::FailureDetector;
-pub(crate) use self::heartbeats::HeartbeatNeed;
+pub(crate) use self::heartbeats::{HeartbeatNeed, MAX_UNCROWDED_SESSIONS, SUSPICION_DELAY};
 use self::heartbeats::{Heartbeats, MAX_HEARTBEAT_INTERVAL};
 use self::link_delay::LinkDelay;
 pub(crate) use self::link_share::LinkShares;

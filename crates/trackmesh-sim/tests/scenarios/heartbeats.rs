@@ -6,6 +6,7 @@ use trackmesh_proto::PeerKind;
 
 use crate::common::*;
 use crate::grid::*;
+use crate::load_fixtures::set_cpu_shortage;
 
 const TRACK: &str = "/league/cam";
 
@@ -118,4 +119,92 @@ fn relay_closes_a_silent_subscriber_within_one_close_timeout_of_its_missed_heart
         }
         Ok(())
     });
+}
+
+/// Returns 10 hubs of one origin, an edge of all of them, its subscriber and the origin's track. The costs of the hubs ascend.
+fn start_hubs(simulation: &mut Simulation) -> Result<([NodeId; 10], NodeId, NodeId, TrackId)> {
+    let world = &mut simulation.world;
+    let [origin, edge] = ["origin", "edge"].map(|name| world.add_relay(name));
+    let hubs = std::array::from_fn(|index| {
+        let hub = world.add_relay(&format!("hub-{index}"));
+        world.add_link(origin, hub, LinkConfig::default());
+        world.add_link(edge, hub, LinkConfig { cost: Some(10 + index as u32), ..LinkConfig::default() });
+        hub
+    });
+    let (publisher, viewer) =
+        (world.add_publisher("publisher", &[origin]), world.add_subscriber("viewer", &[edge]));
+    simulation.set_interest(viewer, &[TRACK]);
+    simulation.run_for(seconds(2))?;
+    let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(seconds(3))?;
+    Ok((hubs, edge, viewer, track))
+}
+
+#[test]
+fn relay_with_many_links_needs_few_heartbeats_on_those_without_interest() {
+    run_cases([()], |simulation, ()| {
+        let (hubs, edge, ..) = start_hubs(simulation)?;
+        let counts = count_writes(&mut simulation.world, hubs.map(|hub| [hub, edge]));
+        ensure!(counts[0] >= 80 && counts.iter().filter(|count| **count <= 6).count() >= 8, "{counts:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn idle_links_that_have_failed_with_the_upstream_add_no_whole_timeout() {
+    run_cases((0..4_000).step_by(430), |simulation, &phase_ms| {
+        let (hubs, _, viewer, track) = start_hubs(simulation)?;
+        simulation.run_for(millis(phase_ms))?;
+        simulation.begin_faults();
+        hubs[..5].iter().for_each(|hub| simulation.world.pause_node(*hub));
+        simulation.run_for(seconds(3))?;
+        check_at_most("the stall", get_max_delay(simulation, viewer, track), millis(1_150))
+    });
+}
+
+#[test]
+fn relay_without_interest_notices_its_isolation_before_an_idle_heartbeat_is_due() {
+    run_cases((0..4_000).step_by(430), |simulation, &phase_ms| {
+        let (hubs, edge, viewer, _) = start_hubs(simulation)?;
+        simulation.set_interest(viewer, &[]);
+        simulation.run_for(millis(3_000 + phase_ms))?;
+        simulation.begin_faults();
+        hubs.iter().for_each(|hub| simulation.world.cut_link(*hub, edge));
+        simulation.run_for(millis(1_100))?;
+        let count = simulation.world.get_metrics(edge).counters["sessions_unusable"];
+        ensure!(count == 10, "{count} links are unusable");
+        Ok(())
+    });
+}
+
+#[test]
+fn relay_with_over_1024_sessions_halves_the_heartbeats_of_idle_ones() {
+    let world = &mut World::new(1);
+    let relay = world.add_relay("relay");
+    let clients =
+        Vec::from_iter((0..1_025).map(|index| world.add_subscriber(&format!("idle-{index}"), &[relay])));
+    world.run_for(seconds(10));
+    let counts = count_writes(world, [[clients[0], relay], [relay, clients[0]]]);
+    assert!(counts.iter().all(|count| (2..=3).contains(count)), "{counts:?}");
+    assert_eq!(world.sum_relay_counter("sessions_unusable"), 0);
+}
+
+#[test]
+fn intermittent_shortage_of_a_dense_relay_is_reported_to_idle_clients_once() {
+    let world = &mut World::new(1);
+    let relay = world.add_relay("relay");
+    let clients =
+        Vec::from_iter((0..65).map(|index| world.add_subscriber(&format!("idle-{index}"), &[relay])));
+    world.run_for(seconds(3));
+    let count_batches = |world: &World| world.get_metrics(relay).counters["batches_sent"] as usize;
+    let old_count = count_batches(world);
+    for _ in 0..4 {
+        for (is_short_of_cpu, duration_ms) in [(true, 300), (false, 2_700)] {
+            set_cpu_shortage(world, relay, is_short_of_cpu);
+            world.run_for(millis(duration_ms));
+        }
+    }
+    // Each has three or four heartbeats.
+    let count = count_batches(world) - old_count;
+    assert!(count <= 5 * clients.len(), "{count} writes");
 }

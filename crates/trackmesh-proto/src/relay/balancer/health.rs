@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use super::sample::{MIN_SAMPLED_LAG, SAMPLE_DURATION};
-use crate::SessionId;
 use crate::context::Context;
 use crate::node::Node;
 use crate::reaction_budget::SHORTAGE_MEMORY;
 use crate::relay::role::Relay;
-use crate::session::SessionTable;
+use crate::session::{HeartbeatNeed, MAX_UNCROWDED_SESSIONS, SessionTable};
 use crate::slot::Slot;
 use crate::wire::{Chunk, Health, SessionMessage};
+use crate::{SessionId, Timestamp};
 
 /// The paths to this many origins stand for all of a relay's paths.
 const SAMPLED_ORIGIN_COUNT: usize = 8;
@@ -20,6 +20,24 @@ const MAX_SHORTAGE_DISTANCE: usize = 6;
 const MIN_LATE_RATIO: f64 = 0.1;
 /// Fewer readers of a relay that is short of CPU each leave it entirely.
 const MIN_SHARING_READERS: usize = 4;
+/// A dense relay tells its idle clients of a recovery once that has lasted this long.
+const RECOVERY_DELAY: Duration = Duration::from_secs(4);
+/// How often a relay with over [`MAX_UNCROWDED_SESSIONS`] ranks its subscribers by lag, while its own health is unchanged.
+const CROWDED_VISIT_INTERVAL: Duration = Duration::from_millis(900);
+
+/// What all clients are told.
+#[derive(Debug, Default)]
+pub(super) struct ClientReports {
+    health: Health,
+    next_visit_at: Timestamp,
+    /// When idle clients may learn that `health` has improved.
+    recovered_at: Timestamp,
+}
+
+/// A rank is encoded in place of the distance.
+fn apply_rank(health: Health, full_uplink_rank: Option<u8>) -> Health {
+    full_uplink_rank.map_or(health, |_| Health { full_uplink_rank, shortage_distance: 0, ..health })
+}
 
 /// Returns whether the relay has been short of CPU or paused during the last sample.
 pub(super) fn is_short_of_cpu(context: &Context) -> bool {
@@ -42,7 +60,6 @@ impl Relay {
     pub fn report_health(&mut self, Node { context, sessions, .. }: &mut Node) {
         let (lagging_readers, shared_lag) =
             self.measure_output_lag(context, self.neighbours.values().copied());
-        let lagging_subscribers = self.list_lagging_subscribers(context, sessions);
         self.update_shortages(context, sessions);
         self.balancer.has_saturated_upstreams = self.has_saturated_upstreams(context, sessions);
         let has_saturated_next_hops = self.has_saturated_next_hops(context);
@@ -63,24 +80,54 @@ impl Relay {
             true => self.neighbours.values().filter(is_reader).count() >= MIN_SHARING_READERS,
             false => !is_short_of_cpu && now < balancer.uplink_full_until,
         };
-        for session in sessions.iter_mut().filter(|session| session.peer.is_some()) {
-            let full_uplink_rank = match session.has_relay_peer() {
-                true => {
-                    is_shared_bottleneck.then(|| find_rank(&lagging_readers, session.id).unwrap_or(u8::MAX))
-                }
-                false => find_rank(&lagging_subscribers, session.id),
-            };
-            let has_saturated_upstreams = balancer.has_saturated_upstreams;
-            let shortage_distance = match full_uplink_rank {
-                Some(_) => 0,
-                // A relay with few clients may not lag yet.
-                None if has_saturated_next_hops && !session.has_relay_peer() => 1,
-                None => shortage_distance,
-            };
-            let health =
-                Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank, shortage_distance };
+        let has_saturated_upstreams = balancer.has_saturated_upstreams;
+        let health =
+            Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank: None, shortage_distance };
+        for &id in self.neighbours.values() {
+            let rank = is_shared_bottleneck.then(|| find_rank(&lagging_readers, id).unwrap_or(u8::MAX));
+            let (session, health) = (&mut sessions[Slot::from(id)], apply_rank(health, rank));
             if std::mem::replace(&mut session.reported_health, health) != health {
-                context.send_message(session.id.into(), SessionMessage::Health(health));
+                context.send_message(id.into(), SessionMessage::Health(health));
+            }
+        }
+        // A relay with few clients may not lag yet.
+        let shortage_distance = if has_saturated_next_hops { 1 } else { shortage_distance };
+        self.report_health_to_clients(context, sessions, Health { shortage_distance, ..health });
+    }
+
+    /// With many clients, a change must not cause a burst of writes, least of all during a shortage of CPU.
+    fn report_health_to_clients(
+        &mut self,
+        context: &mut Context,
+        sessions: &mut SessionTable,
+        health: Health,
+    ) {
+        let (now, is_dense, reports) = (context.now, sessions.is_dense(), &mut self.balancer.client_reports);
+        if health != Health::default() {
+            reports.recovered_at = now + RECOVERY_DELAY;
+        }
+        let is_recovering = is_dense && now < reports.recovered_at;
+        let has_changed = std::mem::replace(&mut reports.health, health) != health;
+        if !has_changed && sessions.len() > MAX_UNCROWDED_SESSIONS && now < reports.next_visit_at {
+            return;
+        }
+        reports.next_visit_at = now + CROWDED_VISIT_INTERVAL;
+        let lagging_subscribers = self.list_lagging_subscribers(context, sessions);
+        let idle_interval = HeartbeatNeed::Idle.to_interval(&context.timers);
+        for session in
+            sessions.iter_mut().filter(|session| session.peer.is_some() && !session.has_relay_peer())
+        {
+            let (health, reported) =
+                (apply_rank(health, find_rank(&lagging_subscribers, session.id)), session.reported_health);
+            // An idle session has no write that a report could share, and its client already avoids this relay.
+            let is_postponed = is_recovering
+                && reported != Health::default()
+                && reported.is_short_of_cpu >= health.is_short_of_cpu
+                && session.heartbeats.get_local_request() >= idle_interval;
+            if health != reported && !is_postponed {
+                session.reported_health = health;
+                let send = if is_dense { Context::defer_message } else { Context::send_message };
+                send(context, session.id.into(), SessionMessage::Health(health));
             }
         }
     }

@@ -91,6 +91,10 @@ impl Role for WorkerRole<'_> {
         self.relay.compute_heartbeat_need(node, session, &self.shard[session.id.into()])
     }
 
+    fn count_links(&self) -> usize {
+        self.relay.count_links()
+    }
+
     fn get_close_timeout(&self, context: &Context, session: &Session) -> Duration {
         self.relay.get_close_timeout(context, session)
     }
