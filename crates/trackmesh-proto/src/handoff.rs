@@ -47,7 +47,8 @@ pub(crate) enum WorkerRequest {
         time: Timestamp,
         bytes_read: u64,
     },
-    RecordInboundDelay(Slot, u8),
+    /// The input of the session is delayed (R9).
+    CheckLinkDelay(Slot),
 }
 
 /// The messages of one thread that have yet to be passed on.

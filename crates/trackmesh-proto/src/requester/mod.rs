@@ -15,6 +15,7 @@ use crate::slot::Slot;
 use crate::wire::GapRange;
 use std::collections::VecDeque;
 use std::ops::{Index, Range};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use self::alias_hints::AliasHints;
@@ -38,7 +39,7 @@ pub(crate) struct Requester {
     slot: Slot,
     policy: RequesterPolicy,
     /// In [`crate::wire::Chunk::DELAY_UNIT`] (L6).
-    link_delay: u8,
+    link_delay: AtomicU8,
     /// The `queue_delay` of the latest chunk.
     chunk_delay: u8,
     state: DirectionState,
@@ -105,7 +106,7 @@ impl Requester {
             Default::default();
         Self {
             slot,
-            link_delay: 0,
+            link_delay: AtomicU8::new(0),
             chunk_delay: 0,
             policy,
             state,
@@ -125,8 +126,9 @@ impl Requester {
         self.policy = policy;
     }
 
-    pub fn set_link_delay(&mut self, link_delay: u8) {
-        self.link_delay = link_delay;
+    /// The session's worker sets it before it appends the chunks that it applies to.
+    pub fn set_link_delay(&self, link_delay: u8) {
+        self.link_delay.store(link_delay, Relaxed);
     }
 
     pub fn get_chunk_delay(&self) -> u8 {
@@ -134,7 +136,7 @@ impl Requester {
     }
 
     pub fn get_link_delay(&self) -> u8 {
-        self.link_delay
+        self.link_delay.load(Relaxed)
     }
 
     pub fn get_state(&self) -> &DirectionState {

@@ -96,7 +96,7 @@ impl Requester {
     /// Returns how long `chunk` has waited at relays and on links, in [`Chunk::DELAY_UNIT`].
     #[inline]
     pub fn get_lag(&self, chunk: &Chunk<'_>) -> u8 {
-        chunk.queue_delay.saturating_add(self.link_delay)
+        chunk.queue_delay.saturating_add(self.get_link_delay())
     }
 
     pub fn handle_rate(

@@ -72,10 +72,7 @@ impl RelayCore {
                     relay.load_admission.handle_ack(time, slot, bytes_read);
                 }
             }
-            WorkerRequest::RecordInboundDelay(slot, delay) => {
-                relay.forwarder.get_requester_mut(slot).set_link_delay(delay);
-                relay.forwarder.check_link_delay(&mut node.context, slot);
-            }
+            WorkerRequest::CheckLinkDelay(slot) => relay.forwarder.check_link_delay(&mut node.context, slot),
         }
     }
 

@@ -161,13 +161,16 @@ impl Role for WorkerRole<'_> {
 
     fn handle_link_delays(&mut self, _context: &Context, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
         self.shard[slot].set_link_delay(outbound_delay);
-        let requester = &self.inbound_state.fan_in[slot];
-        self.has_urgent_request |= inbound_delay.max(requester.get_link_delay()) > 0
-            && !requester.get_state().get_interest().is_empty();
-        self.requests.push(WorkerRequest::RecordInboundDelay(slot, inbound_delay));
+        self.inbound_state.fan_in[slot].set_link_delay(inbound_delay);
     }
 
-    fn finish_input(&mut self, _context: &mut Context, _slot: Slot) {}
+    fn finish_input(&mut self, _context: &mut Context, slot: Slot) {
+        let requester = &self.inbound_state.fan_in[slot];
+        if requester.get_link_delay() > 0 && !requester.get_state().get_interest().is_empty() {
+            self.requests.push(WorkerRequest::CheckLinkDelay(slot));
+            self.has_urgent_request = true;
+        }
+    }
 
     #[inline]
     fn process_events(&mut self, node: &mut Node) {
