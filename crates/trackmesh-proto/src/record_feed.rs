@@ -3,11 +3,13 @@
 //! The core appends one entry for each chunk, whatever the number of readers. Each worker reads all entries, and queues
 //! its own cursors.
 
+use crate::cache::prefetch_for_write;
 use crate::responder::NewRecords;
 use crate::store::TrackId;
 
 /// A larger capacity is freed when the feed is trimmed.
 const RETAINED_ENTRY_COUNT: usize = 16 * 1024;
+const PREFETCH_DISTANCE: usize = 16;
 
 /// The number of entries that precede a reader's next one, since the feed was created.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
@@ -25,6 +27,12 @@ impl RecordFeed {
     #[inline]
     pub fn push(&mut self, id: TrackId, records: NewRecords) {
         self.entries.push((id, records));
+    }
+
+    /// Prefetches the memory of a later entry, which every worker has read in an earlier use.
+    #[inline]
+    pub fn prefetch_end(&mut self) {
+        self.entries.spare_capacity_mut().get(PREFETCH_DISTANCE).inspect(|entry| prefetch_for_write(*entry));
     }
 
     #[inline]

@@ -196,6 +196,19 @@ pub(crate) fn prefetch<T>(value: &T) {
     }
 }
 
+/// Like [`prefetch`], for the first cache line of a `value` that other processor cores have read, and this one will change.
+#[inline(always)]
+#[cfg_attr(test, allow(dead_code, reason = "`tests/shared_buffer.rs` does not use it"))]
+pub(crate) fn prefetch_for_write<T>(value: &T) {
+    // SAFETY: a prefetch has no effect on the program's state. An x86-64 processor that lacks it runs it as a no-op.
+    #[cfg(all(target_arch = "x86_64", not(miri)))]
+    unsafe {
+        std::arch::asm!("prefetchw [{0}]", in(reg) value, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(all(target_arch = "x86_64", not(miri))))]
+    prefetch_address(std::ptr::from_ref(value).cast());
+}
+
 /// Like [`prefetch`], for all of `items`.
 #[inline(always)]
 pub(crate) fn prefetch_slice<T>(items: &[T]) {

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use super::buffer::prefetch;
+use super::buffer::{prefetch, prefetch_for_write};
 use super::reader::LogReader;
 use super::segment::{CachedRecord, Segment, SegmentWriter, Stamp, TrackStatus};
 use crate::limits::MAX_FRAGMENT_BYTES;
@@ -334,6 +334,14 @@ impl Log {
     pub fn prefetch_list(&self) {
         self.prefetch_newest();
         self.segments.front().inspect(|owned| prefetch(*owned));
+    }
+
+    /// Prefetches what [`Self::adopt_segment`] changes.
+    #[inline]
+    pub fn prefetch_list_end(&self) {
+        prefetch_for_write(&self.segments);
+        self.segments.back().inspect(|owned| prefetch_for_write(*owned));
+        self.newest.as_deref().inspect(|segment| prefetch_for_write(*segment));
     }
 
     /// Prefetches the segments that expiry examines.

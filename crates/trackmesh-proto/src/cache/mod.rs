@@ -12,7 +12,7 @@ mod tests;
 
 use std::sync::atomic::AtomicU32;
 
-pub(crate) use buffer::{prefetch, prefetch_slice};
+pub(crate) use buffer::{prefetch, prefetch_for_write, prefetch_slice};
 pub(crate) use group_index::GroupIndex;
 pub(crate) use log::{Log, Retention};
 #[allow(unused_imports, reason = "for readers on other threads (`journal/shared-logs.md`)")]

@@ -330,6 +330,16 @@ impl Responder {
         self.is_drained && self.fetches.len() == 0 && !self.has_route_changes()
     }
 
+    /// Returns whether no cursor or fetch lacks a record of which it has been told.
+    #[inline]
+    pub fn has_sent_all_records(&self) -> bool {
+        !self.scheduler.has_queued_cursors()
+            && self.scheduler.chunks.is_empty()
+            && self.fetches.len() == 0
+            && self.repair_waits.is_empty()
+            && self.leases.is_empty()
+    }
+
     pub fn has_route_changes(&self) -> bool {
         self.listings.has_output()
     }

@@ -51,6 +51,11 @@ pub(crate) trait Readers {
     /// Appends the next `seq` of each reader of `track` that lacks records, and of each open fetch.
     fn list_read_seqs(&self, _id: TrackId, _track: &Track, _seqs: &mut Vec<Seq>) {}
 
+    /// Like [`Self::list_read_seqs`], but it may omit the readers that need no record which was written by `time`.
+    fn list_old_read_seqs(&self, id: TrackId, track: &Track, _time: Timestamp, seqs: &mut Vec<Seq>) {
+        self.list_read_seqs(id, track, seqs);
+    }
+
     /// Returns whether a reader with queued output has yet to pass `seq`.
     fn is_awaited(&self, _id: TrackId, _seq: Seq) -> bool {
         false
@@ -277,8 +282,16 @@ impl TrackStore {
         }
         let find_oldest_write = |id: TrackId| {
             let track = &self.tracks[id.index()];
-            let mut filter = loses_records
-                .then(|| SegmentFilter::new(context, readers, id, track, Range::default(), step.protection));
+            let mut filter = loses_records.then(|| {
+                SegmentFilter::new(
+                    context,
+                    readers,
+                    (id, track),
+                    Range::default(),
+                    step.protection,
+                    Timestamp::MAX,
+                )
+            });
             let mut segments = track.log.iter_segments();
             segments
                 .find(|segment| filter.as_mut().is_none_or(|filter| !filter.check_protected(segment)))
@@ -358,7 +371,10 @@ impl TrackStore {
             return 0;
         }
         let reserved_seqs = self.fetch_budget.get_reserved_seqs(id);
-        let mut filter = SegmentFilter::new(context, readers, id, track, reserved_seqs, protection);
+        let max_write_time =
+            if age_limit.is_zero() { Timestamp::MAX } else { context.now.saturating_sub(age_limit) };
+        let mut filter =
+            SegmentFilter::new(context, readers, (id, track), reserved_seqs, protection, max_write_time);
         let mut spared_count = 0;
         if selection == Selection::NewerHalf {
             let mut filter = filter.clone();

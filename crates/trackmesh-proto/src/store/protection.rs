@@ -51,18 +51,19 @@ pub(super) struct SegmentFilter {
 }
 
 impl SegmentFilter {
+    /// It may miss the readers of a segment that was written after `max_write_time`.
     pub fn new(
         context: &Context,
         readers: &impl Readers,
-        id: TrackId,
-        track: &Track,
+        (id, track): (TrackId, &Track),
         reserved_seqs: Range<Seq>,
         protection: Protection,
+        max_write_time: Timestamp,
     ) -> Self {
         let (limits, mut cursors) = (&context.limits, Vec::new());
         let keeps_new_records = !readers.can_refetch_records()
             && matches!(protection, Protection::ContiguousRecords | Protection::OpenAndCurrentGroups);
-        readers.list_read_seqs(id, track, &mut cursors);
+        readers.list_old_read_seqs(id, track, max_write_time, &mut cursors);
         cursors.sort_unstable();
         Self {
             protection,

@@ -4,7 +4,6 @@
 //! relay-wide state is a [`CoreRequest`].
 
 use super::shard::{FanOutShard, OutboundSession};
-use crate::CloseReason;
 use crate::batch::Batch;
 use crate::budget::WorkBudget;
 use crate::context::Context;
@@ -17,6 +16,7 @@ use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::timer::Timer;
 use crate::wire::{Parameters, Resume, SessionMessage, TrackMessage};
+use crate::{CloseReason, Timestamp};
 
 /// The requests of one session must be handled in order.
 #[derive(Debug)]
@@ -55,7 +55,10 @@ impl FanOutShard {
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
         match message {
-            TrackMessage::Fetch(_) => self.push_request(slot, CoreRequest::KeepLocalTracks),
+            TrackMessage::Fetch(_) => {
+                self.lagging_sessions.set_caught_up_time(slot, Timestamp::ZERO);
+                self.push_request(slot, CoreRequest::KeepLocalTracks)
+            }
             TrackMessage::Edit { is_last: true, .. } if inbound_state.fan_in[slot].has_edits_in_flight() => {
                 self[slot].count_crossing_edit()
             }
@@ -90,6 +93,7 @@ impl FanOutShard {
     ) -> bool {
         let slot = Slot::from(session.id);
         let OutboundSession { responder, route_window } = &mut self.sessions[slot];
+        let route_change_count = responder.get_state().count_route_changes();
         // Edits must not starve joins.
         context.budget = WorkBudget::default();
         let window_deadline =
@@ -97,6 +101,11 @@ impl FanOutShard {
         let route_changes = if window_deadline.is_none() { route_changes } else { RouteChanges::Blocked };
         let has_more =
             responder.poll_transmit(context, inbound_state, batch, route_changes) || !batch.has_capacity();
+        if responder.has_sent_all_records() {
+            self.lagging_sessions.set_caught_up_time(slot, context.now);
+        } else if responder.get_state().count_route_changes() != route_change_count {
+            self.lagging_sessions.set_caught_up_time(slot, Timestamp::ZERO);
+        }
         let stream_bytes = session.detector.count_sent_bytes() + batch.len() as u64;
         if let Some(window) = route_window
             && window.try_probe(context.now, stream_bytes, responder.get_state().count_route_changes())

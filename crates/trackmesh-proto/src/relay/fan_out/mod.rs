@@ -4,6 +4,7 @@
 //! workers' too, so they need every worker to be attached.
 
 mod core_requests;
+mod lagging_sessions;
 mod reader_index;
 mod shard;
 
@@ -19,7 +20,7 @@ use crate::requester::PrefetchStage;
 use crate::responder::{Cursor, NewRecords, Responder};
 use crate::slot::{Slot, SlotTable};
 use crate::store::{Readers, Track, TrackId};
-use crate::{Path, Scope, Seq, WorkerId};
+use crate::{Path, Scope, Seq, Timestamp, WorkerId};
 
 /// The core reads the feed for a worker that is this far behind, which bounds the feed at about 16 MiB.
 const MAX_UNREAD_ENTRY_COUNT: usize = 256 * 1024;
@@ -131,6 +132,12 @@ impl FanOut {
         feed.is_enabled = self.iter_shards().skip(1).any(|shard| !shard.is_empty());
     }
 
+    /// Precedes each step of the sweep.
+    pub fn list_lagging_sessions(&mut self, now: Timestamp) {
+        self.local.feed_read_at = now;
+        self.iter_shards_mut().for_each(|shard| shard.list_lagging_sessions(now));
+    }
+
     pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
         self.owners.iter_slots().filter(|slot| self.get_shard(*slot).is_open(*slot))
     }
@@ -208,6 +215,10 @@ impl FanOut {
 impl Readers for FanOut {
     fn list_read_seqs(&self, id: TrackId, track: &Track, seqs: &mut Vec<Seq>) {
         self.iter_shards().for_each(|shard| shard.list_read_seqs(id, track, seqs));
+    }
+
+    fn list_old_read_seqs(&self, id: TrackId, track: &Track, time: Timestamp, seqs: &mut Vec<Seq>) {
+        self.iter_shards().for_each(|shard| shard.list_old_read_seqs(id, track, time, seqs));
     }
 
     fn is_awaited(&self, id: TrackId, seq: Seq) -> bool {

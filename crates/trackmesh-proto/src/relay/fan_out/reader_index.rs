@@ -2,11 +2,11 @@
 
 use smallvec::SmallVec;
 
-use crate::cache::{prefetch, prefetch_slice};
+use crate::cache::{prefetch, prefetch_for_write, prefetch_slice};
 use crate::collections::{compute_growth, reserve_tightly};
 use crate::requester::PrefetchStage;
 use crate::slot::Slot;
-use crate::store::{EntryId, TrackColumn, TrackId};
+use crate::store::{EntryId, PREFETCH_LENGTH, TrackColumn, TrackId};
 
 /// The position of a cursor that is not indexed.
 const NO_POSITION: u32 = u32::MAX;
@@ -15,6 +15,12 @@ const PREFETCHED_READER_COUNT: usize = 24;
 
 /// One session's cursor.
 pub(in crate::relay) type Reader = (Slot, EntryId);
+
+pub(super) struct IndexedCursor {
+    id: TrackId,
+    entry: EntryId,
+    is_active: bool,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct ReaderIndex {
@@ -37,18 +43,67 @@ impl ReaderIndex {
         self.positions[slot.index()] = Vec::new();
     }
 
-    /// Lists the indexed cursors of the session in `slot`.
-    pub fn list_entries(&self, slot: Slot) -> Vec<EntryId> {
+    /// Removes and returns all cursors of the session in `slot`.
+    pub fn remove_session(
+        &mut self,
+        slot: Slot,
+        get_track: impl Fn(EntryId) -> TrackId,
+    ) -> Vec<IndexedCursor> {
         let positions = self.positions[slot.index()].iter().enumerate();
-        positions
+        let entries = positions
             .filter(|(_, position)| **position != NO_POSITION)
-            .map(|(index, _)| EntryId::from_index(index))
-            .collect()
+            .map(|(index, _)| EntryId::from_index(index));
+        let mut cursors = Vec::from_iter(entries.map(|entry| IndexedCursor {
+            id: get_track(entry),
+            entry,
+            is_active: false,
+        }));
+        for cursors in cursors.chunks_mut(PREFETCH_LENGTH) {
+            self.prefetch_cursors(slot, cursors);
+            for IndexedCursor { id, entry, is_active } in cursors {
+                *is_active = self.positions[slot.index()][entry.index()] < self.by_track[*id].active_count;
+                self.remove(*id, (slot, *entry));
+            }
+        }
+        cursors
     }
 
-    /// Returns whether the indexed `reader` of track `id` is active.
-    pub fn is_active(&self, id: TrackId, (slot, entry): Reader) -> bool {
-        self.positions[slot.index()][entry.index()] < self.by_track[id].active_count
+    /// Inserts the result of another index's [`Self::remove_session`].
+    pub fn insert_session(&mut self, slot: Slot, cursors: &[IndexedCursor]) {
+        self.reset_session(slot);
+        self.positions[slot.index()] =
+            vec![NO_POSITION; cursors.last().map_or(0, |cursor| cursor.entry.index() + 1)];
+        for cursors in cursors.chunks(PREFETCH_LENGTH) {
+            self.prefetch_cursors(slot, cursors);
+            cursors
+                .iter()
+                .for_each(|cursor| self.set_active(cursor.id, (slot, cursor.entry), cursor.is_active));
+        }
+    }
+
+    /// Each loop follows one pointer for all `cursors`, so that their cache misses overlap.
+    fn prefetch_cursors(&self, slot: Slot, cursors: &[IndexedCursor]) {
+        cursors.iter().for_each(|cursor| prefetch_for_write(&self.by_track[cursor.id]));
+        cursors
+            .iter()
+            .flat_map(|cursor| self.iter_moved_readers(cursor.id, (slot, cursor.entry)))
+            .for_each(prefetch_for_write);
+        for (slot, entry) in
+            cursors.iter().flat_map(|cursor| self.iter_moved_readers(cursor.id, (slot, cursor.entry)))
+        {
+            prefetch_for_write(&self.positions[slot.index()][entry.index()]);
+        }
+    }
+
+    /// Iterates over the elements of a track's list that a change of `reader` may move.
+    #[inline]
+    fn iter_moved_readers(&self, id: TrackId, (slot, entry): Reader) -> impl Iterator<Item = &Reader> {
+        let ReaderList { readers, active_count } = &self.by_track[id];
+        let position = self.positions[slot.index()].get(entry.index()).copied().unwrap_or(NO_POSITION);
+        let boundary = active_count - u32::from(position < *active_count);
+        [position, boundary, (readers.len() as u32).wrapping_sub(1)]
+            .into_iter()
+            .filter_map(|position| readers.get(position as usize))
     }
 
     #[inline]
@@ -76,12 +131,8 @@ impl ReaderIndex {
 
     /// Prefetches what [`Self::set_active`] reads.
     #[inline]
-    pub fn prefetch_reader(&self, id: TrackId, (slot, entry): Reader) {
-        let ReaderList { readers, active_count } = &self.by_track[id];
-        let position = self.positions[slot.index()].get(entry.index()).copied().unwrap_or(NO_POSITION);
-        for position in [position, *active_count, (readers.len() as u32).wrapping_sub(1)] {
-            readers.get(position as usize).inspect(|reader| prefetch(*reader));
-        }
+    pub fn prefetch_reader(&self, id: TrackId, reader: Reader) {
+        self.iter_moved_readers(id, reader).for_each(prefetch);
     }
 
     /// Inserts `reader` if it is new, and moves it to the active or the inactive readers of track `id`.

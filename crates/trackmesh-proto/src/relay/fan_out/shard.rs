@@ -8,7 +8,8 @@ use std::ops::{Index, IndexMut};
 use smallvec::SmallVec;
 
 use super::core_requests::CoreRequest;
-use super::reader_index::{Reader, ReaderIndex};
+use super::lagging_sessions::LaggingSessions;
+use super::reader_index::{IndexedCursor, Reader, ReaderIndex};
 use crate::collections::{HashMap, ShardedMap};
 use crate::context::Context;
 use crate::interest::Availability;
@@ -17,8 +18,8 @@ use crate::relay::route_window::RouteWindow;
 use crate::requester::PrefetchStage;
 use crate::responder::{Cursor, NewRecords, Responder, ResponderEvent};
 use crate::slot::{Slot, SlotMap};
-use crate::store::{EntryId, PREFETCH_LENGTH, Readers, Track, TrackId};
-use crate::{Path, Prefix, Scope, Seq};
+use crate::store::{PREFETCH_LENGTH, Readers, Track, TrackId};
+use crate::{Path, Prefix, Scope, Seq, Timestamp};
 
 #[derive(Debug, Default)]
 pub(in crate::relay) struct FanOutShard {
@@ -31,6 +32,9 @@ pub(in crate::relay) struct FanOutShard {
     readers: ReaderIndex,
     /// The core's shard does not use it.
     feed_position: FeedPosition,
+    /// Its cursors have been told of all records from before this time.
+    pub(super) feed_read_at: Timestamp,
+    pub(super) lagging_sessions: LaggingSessions,
     /// The sessions that may have deferred announcements.
     pub(super) deferring_slots: BTreeSet<Slot>,
     pub(super) requests: VecDeque<(Slot, CoreRequest)>,
@@ -47,8 +51,7 @@ pub(super) struct OutboundSession {
 pub(super) struct MovingSession {
     session: Box<OutboundSession>,
     prefixes: Vec<(Scope, Prefix)>,
-    /// With whether each is active.
-    cursors: Vec<(TrackId, EntryId, bool)>,
+    cursors: Vec<IndexedCursor>,
     is_deferring: bool,
 }
 
@@ -70,7 +73,13 @@ impl FanOutShard {
     fn set_open(&mut self, slot: Slot, is_open: bool) {
         self.is_open.resize(self.is_open.len().max(slot.index() + 1), false);
         self.is_open[slot.index()] = is_open;
-        self.open_count = if is_open { self.open_count + 1 } else { self.open_count - 1 };
+        if is_open {
+            self.open_count += 1;
+            self.lagging_sessions.add_session(slot);
+        } else {
+            self.open_count -= 1;
+            self.lagging_sessions.remove_session(slot);
+        }
     }
 
     pub(super) fn open_session(&mut self, slot: Slot) {
@@ -97,12 +106,7 @@ impl FanOutShard {
         let mut prefixes =
             Vec::from_iter(session.responder.iter_prefixes().map(|(scope, prefix)| (scope, prefix.clone())));
         prefixes.retain(|(scope, prefix)| self.unindex_prefix(slot, *scope, prefix));
-        let mut cursors = Vec::new();
-        for entry in self.readers.list_entries(slot) {
-            let id = session.responder[entry].track;
-            cursors.push((id, entry, self.readers.is_active(id, (slot, entry))));
-            self.readers.remove(id, (slot, entry));
-        }
+        let cursors = self.readers.remove_session(slot, |entry| session.responder[entry].track);
         let is_deferring = self.deferring_slots.contains(&slot);
         self.set_open(slot, false);
         self.release_slot(slot);
@@ -110,15 +114,12 @@ impl FanOutShard {
     }
 
     pub(super) fn insert_session(&mut self, slot: Slot, moving: MovingSession) {
-        self.readers.reset_session(slot);
         self.sessions.insert(slot, moving.session);
         self.set_open(slot, true);
         for (scope, prefix) in moving.prefixes {
             self.index_prefix(slot, scope, prefix);
         }
-        for (id, entry, is_active) in moving.cursors {
-            self.index_cursor(id, (slot, entry), is_active);
-        }
+        self.readers.insert_session(slot, &moving.cursors);
         self.deferring_slots.extend(moving.is_deferring.then_some(slot));
     }
 
@@ -217,6 +218,7 @@ impl FanOutShard {
 
     /// Calls [`Self::handle_records`] for the entries of `feed` that this has not read.
     pub fn read_feed(&mut self, context: &mut Context, feed: &RecordFeed) {
+        self.feed_read_at = context.now;
         if self.is_empty() {
             self.feed_position = feed.get_end();
         }

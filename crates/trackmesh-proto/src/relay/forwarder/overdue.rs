@@ -61,16 +61,11 @@ impl Forwarder {
                 .iter_classes()
                 .filter(|class| class.has_records() && class.includes(track.share))
         };
-        let is_pending = self.fan_out.iter_readers(id).next().is_some()
-            && iter_classes().all(|class| {
-                inbound_state.iter_selected_routes(id, class).all(|route| route.state == RouteState::Detached)
-            })
-            && iter_classes().any(|class| {
-                track
-                    .origins
-                    .iter()
-                    .any(|origin| inbound_state.is_route_pending(id, Scope::new(*origin, class)))
-            });
+        let is_pending = iter_classes().all(|class| {
+            inbound_state.iter_selected_routes(id, class).all(|route| route.state == RouteState::Detached)
+        }) && iter_classes().any(|class| {
+            track.origins.iter().any(|origin| inbound_state.is_route_pending(id, Scope::new(*origin, class)))
+        }) && self.fan_out.iter_readers(id).next().is_some();
         // In a series of failovers, a route may be listed at every other sweep without any record.
         let has_overdue_scope = || {
             iter_classes().any(|class| {

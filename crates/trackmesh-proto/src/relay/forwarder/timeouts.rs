@@ -16,6 +16,7 @@ use crate::{OriginId, Prefix};
 
 impl Forwarder {
     pub fn advance_sweep(&mut self, context: &mut Context) {
+        self.fan_out.list_lagging_sessions(context.now);
         let mut step = self.inbound_state.store.advance_sweep(context);
         while let Some(id) = step.pop_track(&self.inbound_state.store) {
             self.sweep_track(context, id);

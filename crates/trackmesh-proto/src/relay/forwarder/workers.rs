@@ -4,12 +4,8 @@ use super::Forwarder;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::relay::inbound_state::InboundState;
-use crate::requester::PrefetchStage;
 use crate::routing::Router;
 use crate::slot::Slot;
-
-/// The number of appends whose tracks are being loaded into the CPU cache while one is committed.
-const PREFETCH_DISTANCE: usize = 8;
 
 impl Forwarder {
     pub fn add_worker(&mut self) {
@@ -26,13 +22,12 @@ impl Forwarder {
         if !self.inbound_state.store.publish_new_chunks(context.now) {
             return;
         }
-        while self.inbound_state.store.peek_append(0).is_some() {
-            let InboundState { store, fan_in, .. } = &mut self.inbound_state;
-            if let Some(append) = store.peek_append(PREFETCH_DISTANCE) {
-                store[append.id].prefetch_live_fields();
+        while self.inbound_state.store.has_uncommitted_appends() {
+            let InboundState { store, fan_in, feed, .. } = &mut self.inbound_state;
+            if let Some(append) = store.prefetch_commits() {
                 fan_in[append.slot].prefetch_track(append.entry);
-                self.fan_out.prefetch_readers(append.id, PrefetchStage::Entries);
             }
+            feed.prefetch_end();
             self.commit_append(context, None);
         }
         self.enforce_cache_limit(context);
