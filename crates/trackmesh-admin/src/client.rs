@@ -1,4 +1,4 @@
-//! A client of the admin API. It sends its token only over TLS, to a relay of the configured CA.
+//! A client of the admin API. It sends its token only over TLS, to a relay or a gateway of the configured CA.
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -17,9 +17,10 @@ use trackmesh::TlsConfig;
 use trackmesh_proto::join_timing::JoinHop;
 use trackmesh_proto::status::{OriginStatus, SessionStatus, TrackStatus};
 use trackmesh_proto::{Path, Prefix};
-use trackmesh_transport::{AddressError, dial_plaintext, dial_tls, validate_address};
+use trackmesh_transport::{AddressError, dial_plaintext, dial_tls, dial_tls_host, validate_address};
 
 use crate::api::{LastRecord, MAX_LIMIT, RelayStatus};
+use crate::gateway::{GatewayStatus, ViewerSession};
 use crate::http::is_loopback_authority;
 use crate::links::LinkStatus;
 use crate::listing::Listing;
@@ -39,11 +40,13 @@ const MAX_QUOTED_BYTES: usize = 300;
 pub struct AdminAddress {
     authority: String,
     is_tls: bool,
+    /// Whether its certificate names its host. A relay's has the same name on every host.
+    is_gateway: bool,
 }
 
 impl AdminAddress {
     pub(crate) fn new(address: SocketAddr, is_tls: bool) -> Self {
-        Self { authority: address.to_string(), is_tls }
+        Self { authority: address.to_string(), is_tls, is_gateway: false }
     }
 }
 
@@ -58,7 +61,7 @@ impl FromStr for AdminAddress {
             _ => (text, !is_loopback_authority(text)),
         };
         validate_address(authority)?;
-        Ok(Self { authority: authority.into(), is_tls })
+        Ok(Self { authority: authority.into(), is_tls, is_gateway: false })
     }
 }
 
@@ -82,6 +85,14 @@ pub struct AdminError {
     cause: BoxError,
 }
 
+impl AdminError {
+    /// Returns whether a server has answered, but not as the expected kind: it lacks the endpoint, or has another name.
+    pub fn is_other_server(&self) -> bool {
+        let cause = self.cause.to_string();
+        cause.starts_with("404") || cause.contains("invalid peer certificate")
+    }
+}
+
 /// The credentials for admin APIs that are not on loopback.
 #[derive(Clone, Default)]
 pub struct AdminClient {
@@ -92,6 +103,22 @@ pub struct AdminClient {
 impl AdminClient {
     pub async fn get_relay(&self, address: &AdminAddress) -> Result<RelayStatus, AdminError> {
         self.get_json(address, "/v1/relay").await
+    }
+
+    pub async fn get_gateway(&self, address: &AdminAddress) -> Result<GatewayStatus, AdminError> {
+        self.get_json(&AdminAddress { is_gateway: true, ..address.clone() }, "/v1/gateway").await
+    }
+
+    /// Returns a gateway's recent sessions whose subject, token id, id or address is `viewer`.
+    pub async fn list_viewers(
+        &self,
+        address: &AdminAddress,
+        viewer: &str,
+    ) -> Result<Vec<ViewerSession>, AdminError> {
+        let query =
+            serde_urlencoded::to_string([("viewer", viewer)]).expect("a pair of strings is a valid query");
+        self.get_json(&AdminAddress { is_gateway: true, ..address.clone() }, &format!("/v1/viewers?{query}"))
+            .await
     }
 
     /// Parses the `admin_address` that `peer` reported, if that relay answers there.
@@ -226,7 +253,11 @@ impl AdminClient {
         if let Some(token) = &self.token {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
         }
-        exchange_messages(dial_tls(&address.authority, tls).await?, request.body(Empty::new())?).await
+        let stream = match address.is_gateway {
+            true => dial_tls_host(&address.authority, tls).await?,
+            false => dial_tls(&address.authority, tls).await?,
+        };
+        exchange_messages(stream, request.body(Empty::new())?).await
     }
 }
 

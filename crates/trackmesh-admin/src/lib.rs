@@ -7,6 +7,7 @@ pub mod api;
 mod authentication;
 pub mod client;
 mod crawl;
+pub mod gateway;
 pub mod http;
 pub mod joins;
 pub mod links;

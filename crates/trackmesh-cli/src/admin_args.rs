@@ -7,7 +7,7 @@ use crate::error::CliError;
 
 #[derive(clap::Args)]
 pub struct AdminArgs {
-    /// The relay's admin address. Any but a loopback address needs --ca and a token issued with --admin
+    /// The admin address of a relay or, for `status` and `trace --viewer`, of a gateway. Any but a loopback address needs --ca and a token issued with --admin
     #[arg(long = "admin", env = "TRACKMESH_ADMIN", value_name = "HOST:PORT")]
     pub address: AdminAddress,
 

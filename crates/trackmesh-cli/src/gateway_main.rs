@@ -1,9 +1,10 @@
-//! The executable behind `trackmesh gateway`. It is separate so that a relay does not load the moq
+//! The executable behind `trackmesh gateway` and `trackmesh clip`. It is separate so that a relay does not load the moq
 //! crates: see `journal/gateway.md` for what linking them costs each relay process.
 
 #[expect(dead_code, reason = "shared with the `trackmesh` executable")]
 mod client_args;
-#[expect(dead_code, reason = "shared with the `trackmesh` executable")]
+mod clip_args;
+mod clip_command;
 mod error;
 mod gateway_args;
 mod logging;
@@ -16,6 +17,7 @@ use trackmesh_service::{Signals, raise_descriptor_limit};
 use trackmesh_transport::{compute_default_cache_bytes, read_cpu_limit, warn_if_bbr_unavailable};
 
 use crate::client_args::convert_error;
+use crate::clip_args::{CLIP_PROGRAM_NAME, ClipArgs};
 use crate::error::CliError;
 use crate::gateway_args::GatewayArgs;
 
@@ -34,7 +36,25 @@ struct Cli {
     command: Option<String>,
 }
 
+#[derive(Parser)]
+struct ClipCli {
+    #[command(subcommand)]
+    command: ClipCommand,
+    #[command(flatten)]
+    logging: logging::LogArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum ClipCommand {
+    Clip(ClipArgs),
+}
+
 fn main() -> ExitCode {
+    if std::env::args_os().next().is_some_and(|name| name == CLIP_PROGRAM_NAME) {
+        let ClipCli { command: ClipCommand::Clip(args), logging } = ClipCli::parse();
+        logging.install_subscriber();
+        return error::finish_command(clip_command::run_clip(args));
+    }
     let cli = Cli::parse();
     cli.logging.install_subscriber();
     error::finish_command(run_gateway(cli.gateway))

@@ -3,9 +3,11 @@
 mod admin_args;
 mod base64_engine;
 mod client_args;
+mod clip_args;
 mod commands;
 mod error;
 mod gateway_args;
+mod gateway_report;
 mod json_lines;
 mod link_format;
 mod logging;

@@ -1,5 +1,7 @@
 //! Decides what a client may do, from its URL and from the web page that opened it.
 
+use std::time::Duration;
+
 use hyper::HeaderMap;
 use hyper::header::ORIGIN;
 use moq_net::{Pattern, Patterns, setup};
@@ -25,6 +27,8 @@ pub(crate) struct Access {
     pub publishable: Patterns,
     pub viewable: Patterns,
     pub source_priority: u8,
+    /// How far behind the live edge it views.
+    pub rewind: Duration,
 }
 
 impl Context {
@@ -79,6 +83,7 @@ impl Context {
             publishable,
             viewable,
             source_priority,
+            rewind: query.rewind.unwrap_or_default(),
         })
     }
 }

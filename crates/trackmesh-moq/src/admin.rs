@@ -1,6 +1,7 @@
 //! The admin API, with the server and the token check of a relay's.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::extract::State;
@@ -11,6 +12,7 @@ use axum::{Json, Router};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use tokio::net::TcpListener;
+use trackmesh_admin::gateway::{GatewayStatus, ViewerSession};
 use trackmesh_admin::metrics::encode_response;
 use trackmesh_admin::{Credentials, serve_routes};
 use trackmesh_auth::TokenVerifier;
@@ -24,6 +26,8 @@ pub(crate) async fn serve_api(listener: TcpListener, context: Arc<Context>) {
     let protected = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/v1/sessions", get(list_sessions))
+        .route("/v1/gateway", get(get_gateway))
+        .route("/v1/viewers", get(list_viewers))
         .route("/v1/load", get(get_load));
     let public = Router::new().route("/readyz", get(get_readiness));
     serve_routes(
@@ -111,6 +115,48 @@ async fn list_sessions(State(context): State<Arc<Context>>) -> Json<Vec<SessionS
     Json(context.sessions.list_sessions())
 }
 
+async fn list_viewers(
+    State(context): State<Arc<Context>>,
+    uri: Uri,
+) -> Result<Json<Vec<ViewerSession>>, (StatusCode, &'static str)> {
+    let mut parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let key = parameters.find_map(|(name, value)| (name == "viewer").then_some(value));
+    let key = key.ok_or((
+        StatusCode::BAD_REQUEST,
+        "parameter `viewer` must be a subject, a token id, a session id or an address\n",
+    ))?;
+    Ok(Json(context.sessions.find_viewers(&key)))
+}
+
+fn get_uptime() -> Duration {
+    Duration::from_micros(trackmesh_transport::read_clock().as_micros())
+}
+
+/// Returns `None` for a generated certificate, which renews itself.
+fn get_certificate_expiry(context: &Context) -> Option<u64> {
+    let expiry = context.certificate.get_expiry().duration_since(UNIX_EPOCH).unwrap_or_default();
+    context.certificate.files.is_some().then_some(expiry.as_secs())
+}
+
+async fn get_gateway(State(context): State<Arc<Context>>) -> Json<GatewayStatus> {
+    let LoadStatus { viewers, spare_viewers, utilization_ratio, .. } = LoadStatus::measure_load(&context);
+    let (broadcasts, other_broadcast_viewers) = context.sessions.count_audiences();
+    Json(GatewayStatus {
+        listen_address: context.listen_address.to_string(),
+        unready_reason: check_readiness(&context).err().map(Into::into),
+        uptime_ms: get_uptime().as_millis() as u64,
+        certificate_expiry: get_certificate_expiry(&context),
+        relays: context.config.relays.clone(),
+        active_relay: context.egress.get_active_relay(),
+        viewers,
+        spare_viewers,
+        encoders: context.sessions.count_sessions().saturating_sub(viewers),
+        utilization_ratio,
+        broadcasts,
+        other_broadcast_viewers,
+    })
+}
+
 async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
     let mut totals = context.sessions.get_totals();
     // `rate` misses the first increase of a series that does not start at 0.
@@ -118,10 +164,8 @@ async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
     for refusal in [unauthenticated, Refusal::Overloaded, Refusal::TooManySessions { max_sessions: 0 }] {
         totals.refusal_counts.entry(refusal.get_name()).or_default();
     }
-    let expiry = context.certificate.get_expiry().duration_since(UNIX_EPOCH).unwrap_or_default();
-    // A generated certificate renews itself.
-    let expiry = context.certificate.files.is_some().then_some(expiry.as_secs());
-    let uptime = Duration::from_micros(trackmesh_transport::read_clock().as_micros());
+    let (expiry, uptime) = (get_certificate_expiry(&context), get_uptime());
+    let (audiences, other_viewer_count) = context.sessions.count_audiences();
     let switches = &context.egress.switches;
     let (prefetch_rate, omitted_count) = context.egress.get_prefetch_usage();
     let gauges = [
@@ -157,6 +201,11 @@ async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
             "Groups that a slow viewer did not get within its max age.",
             context.loads.iter().map(|load| load.traffic.count_skipped_groups()).sum(),
         ),
+        (
+            "aborted_groups",
+            "Groups that a viewer got in part, because the encoder or the mesh did not complete them.",
+            context.viewer_metrics.aborted_group_count.load(Relaxed),
+        ),
         ("sent_bytes", "Bytes sent to clients over QUIC.", totals.bytes_sent),
         ("received_bytes", "Bytes received from clients over QUIC.", totals.bytes_received),
     ];
@@ -176,6 +225,18 @@ async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
         for (name, help, value) in counters {
             writer.write_value(&format!("trackmesh_gateway_{name}"), help, ConstCounter::new(value))?;
         }
+        writer.write_value(
+            "trackmesh_gateway_join_seconds",
+            "From a viewer's request for a catalog, or else for the track, until the track's first frame was sent.",
+            context.viewer_metrics.join_seconds.clone(),
+        )?;
+        // Every broadcast's name starts with a slash.
+        let audiences = audiences.iter().map(|audience| (&*audience.broadcast, audience.viewers));
+        writer.write_family(
+            "trackmesh_gateway_broadcast_viewers",
+            "Sessions that subscribe to a broadcast, for the 100 most watched. `other` is the sum over the rest.",
+            audiences.chain([("other", other_viewer_count)]).map(|(name, count)| ([("broadcast", name)], ConstGauge::new(count))),
+        )?;
         writer.write_reasons(
             "trackmesh_gateway_refusals",
             "Sessions that the gateway refused or closed.",

@@ -15,6 +15,7 @@ use crate::lite::SharedListings;
 use crate::load::Load;
 use crate::memory::MemoryBudget;
 use crate::session_table::SessionTable;
+use crate::viewer_log::ViewerMetrics;
 
 const RENEWAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -30,6 +31,9 @@ pub(crate) struct Context {
     pub egress: EgressHandle,
     pub listings: SharedListings,
     pub sessions: SessionTable,
+    pub viewer_metrics: Arc<ViewerMetrics>,
+    /// The bound address.
+    pub listen_address: std::net::SocketAddr,
     /// By worker.
     pub loads: Vec<Load>,
     pub memory: MemoryBudget,

@@ -5,6 +5,9 @@ use trackmesh::{CloseCode, CloseReason, PathError, Prefix};
 
 use crate::ingest::{MAX_BROADCASTS, MAX_CATALOG_BYTES, MAX_TRACKS};
 
+/// Fails one track of a replay, whose session stays open.
+pub(crate) const REWIND_UNAVAILABLE: Error = Error::App(12);
+
 /// `Display` begins with the reason's name. The client receives the code of [`Self::to_wire_error`].
 #[derive(Debug, strum::IntoStaticStr, thiserror::Error)]
 #[strum(serialize_all = "snake_case")]

@@ -75,6 +75,8 @@ impl Gateway {
             loads: (0..worker_count).map(|_| Default::default()).collect(),
             memory,
             listings,
+            viewer_metrics: Arc::default(),
+            listen_address: address,
         });
         let (mut services, mut admin) = (JoinSet::new(), None);
         if let Some(address) = context.config.admin {

@@ -24,7 +24,9 @@ use crate::lite::{Draft, FilteredTransport, LibrarySession, filter_requests};
 use crate::names::get_broadcast_name;
 use crate::quic::resize_windows;
 use crate::refusal::Refusal;
+use crate::replay::Replay;
 use crate::session_table::{Activity, LinkStats, SessionKind, SessionStatus};
+use crate::viewer_log::ViewerLog;
 
 /// The time between two updates of a session's counters and buffer sizes.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,8 +41,9 @@ const REDIRECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The failure of one client's handshake.
 pub(crate) type HandshakeError = Box<dyn std::error::Error + Send + Sync>;
 
-#[derive(Clone, Copy, serde::Serialize)]
+#[derive(Clone, Copy, serde::Serialize, strum::Display)]
 #[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
 pub(crate) enum Transport {
     Quic,
     #[expect(clippy::enum_variant_names, reason = "it is the protocol's name")]
@@ -85,6 +88,7 @@ struct Client {
     /// Unlike those of `session`, these do not wake its driver.
     read_stats: Box<dyn Fn() -> LinkStats + Send + Sync>,
     access: Access,
+    _replay: Option<Replay>,
 }
 
 /// Performs the MoQ handshake. Returns `None` if the client is refused.
@@ -149,12 +153,17 @@ where
         .scope(root_name, &access.viewable)
         .ok()
         .filter(|_| role != Some(Role::Publisher));
-    if let Some(origin) = &viewed_origin {
+    let replayed_origin = viewed_origin.clone().filter(|_| !access.rewind.is_zero());
+    let replay =
+        replayed_origin.map(|origin| Replay::start(context.clone(), origin, access.rewind)).transpose()?;
+    let track_origin = replay.as_ref().map(|replay| replay.origin.clone()).or(viewed_origin.clone());
+    if let Some(origin) = &track_origin {
         handshake = handshake.with_publisher(origin);
     }
     let (session, driver) = handshake.ok().await?;
-    if let Some(origin) = viewed_origin {
-        filter_requests(transport, session.version(), origin, &context, &link);
+    let log = Arc::new(ViewerLog::new(context.viewer_metrics.clone()));
+    if let Some(origins) = viewed_origin.zip(track_origin) {
+        filter_requests(transport, session.version(), origins, log.clone(), &context, &link);
     }
     let meter = context.loads[link.worker_index].join_meter.clone();
     tokio::spawn(meter.measure_polls(DRIVER_JOIN_POLL_COUNT, moq_net::time::run(driver).in_current_span()));
@@ -169,12 +178,14 @@ where
         token_id: access.grant.identity.id.clone(),
         subject: access.grant.identity.subject.clone(),
         source_priority: access.source_priority,
+        rewind_ms: access.rewind.as_millis() as u64,
+        log,
         activity: Activity::default(),
     };
     let entry = context.sessions.insert_session(status, context.config.max_sessions);
     match entry {
         Ok((id, overload_signal)) => {
-            let client = Client { context, id, session, link, read_stats, access };
+            let client = Client { context, id, session, link, read_stats, access, _replay: replay };
             Ok(Some(ClientSession { client, ingest, overload_signal }))
         }
         Err(refusal) => {
@@ -241,15 +252,16 @@ impl ClientSession {
             Ok(_) | Err(Refusal::Draining) => has_sent_goaway,
             Err(_) => false,
         };
-        match result {
-            Ok(error) => log_limited!(info, 100, reason = error.to_string(), "session closed"),
+        let reason = match result {
+            Ok(error) => error.to_string(),
             Err(refusal) => {
                 context.sessions.record_refusal(&refusal);
                 session.abort(refusal.to_wire_error());
+                refusal.get_name().into()
             }
-        }
+        };
         context.sessions.update_session(client.id, (client.read_stats)(), Vec::new());
-        context.sessions.remove_session(client.id);
+        context.sessions.remove_session(client.id, reason);
         // The connection would keep the UDP port bound.
         drop(client);
         if let Some(ingest) = ingest {

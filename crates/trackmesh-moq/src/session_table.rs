@@ -1,21 +1,32 @@
 //! The established sessions, and the totals of those that have ended.
 
-use std::collections::{BTreeMap, HashMap};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::oneshot;
+use trackmesh_admin::gateway::{BroadcastAudience, ViewerSession};
 use trackmesh_service::log_limited;
 
 use crate::refusal::Refusal;
 use crate::session::Transport;
+use crate::viewer_log::{ViewerLog, ViewerSummary};
 
 /// The addresses of encoders that are remembered.
 const MAX_ENCODER_ADDRESSES: usize = 4096;
 /// The connections from an encoder's address that pass the queue for handshakes, for each of its sessions.
 const ENCODER_PASS_COUNT: u32 = 8;
+
+/// The ended sessions that `GET /v1/viewers` can still show.
+const MAX_ENDED_SESSIONS: usize = 1024;
+/// The sessions in one answer of `GET /v1/viewers`.
+const MAX_LISTED_SESSIONS: usize = 100;
+/// The broadcasts that have a series of their own in the metrics.
+const MAX_LISTED_BROADCASTS: usize = 100;
 
 /// One element of `GET /v1/sessions`. The counters are up to 1 s old.
 #[derive(Clone, Serialize)]
@@ -31,6 +42,9 @@ pub(crate) struct SessionStatus {
     pub token_id: Option<String>,
     pub subject: Option<String>,
     pub source_priority: u8,
+    pub rewind_ms: u64,
+    #[serde(skip)]
+    pub log: Arc<ViewerLog>,
     #[serde(flatten)]
     pub activity: Activity,
 }
@@ -71,6 +85,8 @@ pub(crate) struct SessionTable(Mutex<State>);
 #[derive(Default)]
 struct State {
     sessions: BTreeMap<u64, (SessionStatus, Instant)>,
+    /// Oldest first, each with its start and the reason for its end.
+    ended_sessions: VecDeque<(SessionStatus, Instant, String)>,
     /// For each subscriber of each worker, the signal that closes it in an overload.
     viewers: Vec<BTreeMap<u64, oneshot::Sender<()>>>,
     encoder_passes: HashMap<IpAddr, u32>,
@@ -105,7 +121,7 @@ impl SessionTable {
 
     /// Returns the bytes sent since the last call. A session that has had `broadcasts` is a publisher from then on.
     pub(crate) fn update_session(&self, id: u64, stats: LinkStats, broadcasts: Vec<String>) -> u64 {
-        let State { sessions, viewers, encoder_passes, totals } = &mut *self.0.lock();
+        let State { sessions, viewers, encoder_passes, totals, .. } = &mut *self.0.lock();
         let Some((status, start_time)) = sessions.get_mut(&id) else { return 0 };
         if !broadcasts.is_empty() {
             status.kind = SessionKind::Publisher;
@@ -141,11 +157,97 @@ impl SessionTable {
         true
     }
 
-    pub(crate) fn remove_session(&self, id: u64) {
+    /// Logs the session's one closing record.
+    pub(crate) fn remove_session(&self, id: u64, reason: String) {
         let mut state = self.0.lock();
-        if let Some((status, _)) = state.sessions.remove(&id) {
-            state.viewers[status.worker_index].remove(&id);
+        let Some((status, start_time)) = state.sessions.remove(&id) else { return };
+        state.viewers[status.worker_index].remove(&id);
+        if state.ended_sessions.len() == MAX_ENDED_SESSIONS {
+            state.ended_sessions.pop_front();
         }
+        state.ended_sessions.push_back((status.clone(), start_time, reason.clone()));
+        drop(state);
+        let ViewerSummary { subscription_count, failed_request_count, max_join_ms, totals } =
+            status.log.get_summary();
+        tracing::info!(
+            session = id,
+            reason,
+            kind = if status.kind == SessionKind::Publisher { "publisher" } else { "subscriber" },
+            transport = %status.transport,
+            duration_ms = status.activity.uptime_ms as u64,
+            rewind_ms = status.rewind_ms,
+            rtt_ms = status.activity.rtt_ms,
+            bytes_sent = status.activity.bytes_sent,
+            bytes_received = status.activity.bytes_received,
+            subscriptions = subscription_count,
+            failed_requests = failed_request_count,
+            max_join_ms,
+            delivered_groups = totals.delivered_groups,
+            skipped_groups = totals.skipped_groups,
+            aborted_groups = totals.aborted_groups,
+            max_queue_delay_ms = totals.max_queue_delay_ms,
+            "session closed"
+        );
+    }
+
+    /// Returns the latest open and ended sessions whose subject, token id, id, address or IP address is `key`, oldest first.
+    pub(crate) fn find_viewers(&self, key: &str) -> Vec<ViewerSession> {
+        let (id, address, ip_address) = (key.parse().ok(), key.parse().ok(), key.parse().ok());
+        let is_match = |status: &SessionStatus| {
+            [&status.subject, &status.token_id].into_iter().flatten().any(|name| name == key)
+                || id == Some(status.id)
+                || address == Some(status.address)
+                || ip_address == Some(status.address.ip().to_canonical())
+        };
+        let state = self.0.lock();
+        let open = state.sessions.values().rev().map(|(status, start_time)| (status, start_time, None));
+        let ended = state
+            .ended_sessions
+            .iter()
+            .rev()
+            .map(|(status, start_time, reason)| (status, start_time, Some(reason)));
+        let matches = open.chain(ended).filter(|(status, ..)| is_match(status)).take(MAX_LISTED_SESSIONS);
+        let mut matches =
+            Vec::from_iter(matches.map(|(status, time, reason)| (status.clone(), *time, reason.cloned())));
+        drop(state);
+        matches.sort_by_key(|(status, ..)| status.id);
+        let describe_session =
+            |(status, start_time, end_reason): (SessionStatus, Instant, _)| ViewerSession {
+                id: status.id,
+                address: status.address.to_string(),
+                subject: status.subject,
+                token_id: status.token_id,
+                transport: status.transport.to_string(),
+                version: status.version,
+                rewind_ms: status.rewind_ms,
+                start_time_ms: UNIX_EPOCH
+                    .elapsed()
+                    .unwrap_or_default()
+                    .saturating_sub(start_time.elapsed())
+                    .as_millis() as u64,
+                uptime_ms: status.activity.uptime_ms as u64,
+                rtt_ms: status.activity.rtt_ms,
+                end_reason,
+                totals: status.log.get_summary().totals,
+                subscriptions: status.log.list_subscriptions(),
+            };
+        matches.into_iter().map(describe_session).collect()
+    }
+
+    /// Returns the most watched broadcasts, and the sum of the viewers of all others.
+    pub(crate) fn count_audiences(&self) -> (Vec<BroadcastAudience>, u64) {
+        let logs = Vec::from_iter(self.0.lock().sessions.values().map(|(status, _)| status.log.clone()));
+        let mut counts = HashMap::<Arc<str>, u64>::new();
+        logs.iter()
+            .for_each(|log| log.visit_broadcasts(|name| *counts.entry(name.clone()).or_default() += 1));
+        let mut counts = Vec::from_iter(counts.into_iter().map(|(name, count)| (Reverse(count), name)));
+        counts.sort_unstable();
+        let remainder = counts.iter().skip(MAX_LISTED_BROADCASTS).map(|(count, _)| count.0).sum();
+        let to_audience = |(Reverse(viewers), name): (_, Arc<str>)| BroadcastAudience {
+            broadcast: name.to_string(),
+            viewers,
+        };
+        (counts.into_iter().take(MAX_LISTED_BROADCASTS).map(to_audience).collect(), remainder)
     }
 
     pub(crate) fn close_newest_viewers(&self, worker_index: usize, count: usize) {
@@ -156,9 +258,13 @@ impl SessionTable {
             .for_each(|(_, sender)| _ = sender.send(()));
     }
 
+    pub(crate) fn count_refusal(&self, name: &'static str) {
+        *self.0.lock().totals.refusal_counts.entry(name).or_default() += 1;
+    }
+
     /// Counts `refusal`, and logs it unless a shutdown is the cause.
     pub(crate) fn record_refusal(&self, refusal: &Refusal) {
-        *self.0.lock().totals.refusal_counts.entry(refusal.get_name()).or_default() += 1;
+        self.count_refusal(refusal.get_name());
         if !matches!(refusal, Refusal::Draining) {
             log_limited!(warn, 20, reason = refusal.to_string(), "session refused");
         }

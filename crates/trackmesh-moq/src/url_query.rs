@@ -1,11 +1,16 @@
 //! The parameters of a client's URL.
 
+use std::time::Duration;
+
 use strsim::osa_distance;
 
 use crate::refusal::{Refusal, truncate_text};
 
 const TOKEN: &str = "jwt";
 const SOURCE_PRIORITY: &str = "source_priority";
+const REWIND: &str = "rewind";
+/// It exceeds any cache.
+const MAX_REWIND: Duration = Duration::from_secs(24 * 3600);
 /// A longer name is compared with none of ours.
 const MAX_NAME_BYTES: usize = 64;
 
@@ -13,6 +18,7 @@ const MAX_NAME_BYTES: usize = 64;
 pub(crate) struct UrlQuery {
     pub token: Option<String>,
     pub source_priority: Option<u8>,
+    pub rewind: Option<Duration>,
 }
 
 impl UrlQuery {
@@ -27,6 +33,10 @@ impl UrlQuery {
                     let priority =
                         value.parse().map_err(|_| Refusal::InvalidSourcePriority(truncate_text(&value)))?;
                     parsed.source_priority.replace(priority).is_some_and(|other| other != priority)
+                }
+                REWIND => {
+                    let rewind = parse_rewind(&value)?;
+                    parsed.rewind.replace(rewind).is_some_and(|other| other != rewind)
                 }
                 _ => match find_similar_name(&name) {
                     Some(expected) => {
@@ -45,6 +55,15 @@ impl UrlQuery {
     }
 }
 
+fn parse_rewind(text: &str) -> Result<Duration, Refusal> {
+    humantime::parse_duration(text).ok().filter(|rewind| *rewind <= MAX_REWIND).ok_or_else(|| {
+        let value = truncate_text(text);
+        Refusal::InvalidParameter(format!(
+            "`{REWIND}` is {value:?}, expected a duration such as 60s, up to 24h"
+        ))
+    })
+}
+
 /// Ignores case and punctuation, and allows typing errors, abbreviations and a prefix such as the `amp;` of HTML.
 fn find_similar_name(name: &str) -> Option<&'static str> {
     if name.len() > MAX_NAME_BYTES {
@@ -58,6 +77,7 @@ fn find_similar_name(name: &str) -> Option<&'static str> {
     is_priority
         .then_some(SOURCE_PRIORITY)
         .or(["jwt", "jtw", "ampjwt", "jwttoken"].contains(&&*letters).then_some(TOKEN))
+        .or(["rewind", "amprewind"].contains(&&*letters).then_some(REWIND))
 }
 
 #[cfg(test)]
@@ -80,6 +100,15 @@ mod tests {
     }
 
     #[test]
+    fn parses_a_rewind_with_a_unit() {
+        assert_eq!(UrlQuery::parse("rewind=1500ms").unwrap().rewind, Some(Duration::from_millis(1500)));
+        for query in ["rewind=60", "rewind=-5s", "rewind=", "rewind=25h", "Rewind=5s", "rewind=1s&rewind=2s"]
+        {
+            assert!(UrlQuery::parse(query).unwrap_err().to_string().contains("`rewind`"), "{query}");
+        }
+    }
+
+    #[test]
     fn refuses_two_values() {
         for query in ["source_priority=1&source_priority=2", "jwt=a&jwt=b"] {
             assert!(UrlQuery::parse(query).unwrap_err().to_string().contains("two values"));
@@ -91,7 +120,7 @@ mod tests {
         let query = "utm_source=mail&source=web&jwt=a&v=2&_=1&token=b&jwks=c&cdn_priority=4&source_priority=50&&jwt=a";
         assert_eq!(
             UrlQuery::parse(query).unwrap(),
-            UrlQuery { token: Some("a".into()), source_priority: Some(50) }
+            UrlQuery { token: Some("a".into()), source_priority: Some(50), rewind: None }
         );
     }
 }

@@ -29,6 +29,14 @@ pub async fn dial_tls(address: &str, tls: &TlsConfig) -> io::Result<TlsStream<Tc
     resolver.dial_tls(resolver.list_targets().await?, tls).await
 }
 
+/// Like [`dial_tls`], for a server whose certificate has the host name or IP address of `address`, as a gateway's does.
+pub async fn dial_tls_host(address: &str, tls: &TlsConfig) -> io::Result<TlsStream<TcpStream>> {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+    let (_, stream) = connect_first(&Resolver::new(address).list_targets().await?, connect_tcp).await?;
+    TlsConnector::from(tls.0.clone()).connect(server_name, stream).await
+}
+
 impl Resolver {
     /// Connects without TLS to the first loopback address of `targets` that answers.
     pub async fn dial_plaintext(&self, mut targets: Vec<SocketAddr>) -> io::Result<TcpStream> {

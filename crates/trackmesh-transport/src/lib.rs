@@ -30,7 +30,7 @@ pub use connector::{Connector, DialEvent};
 pub use cpu_limit::read_cpu_limit;
 pub use cpu_monitor::{report_cpu_saturation, report_cpu_shortage};
 pub use cpu_placement::{get_current_core, leave_core};
-pub use dial::{dial_plaintext, dial_tls};
+pub use dial::{dial_plaintext, dial_tls, dial_tls_host};
 pub use memory::{compute_default_cache_bytes, read_memory_limit};
 pub use resolver::Resolver;
 pub use socket::{configure_socket, create_socket};

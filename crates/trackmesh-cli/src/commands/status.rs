@@ -10,10 +10,11 @@ use trackmesh_proto::status::{DirectionStatus, SessionStatus};
 use crate::admin_args::AdminArgs;
 use crate::client_args::run_client;
 use crate::error::CliError;
+use crate::gateway_report::print_gateway;
 use crate::link_format::{format_outage, format_traffic};
 use crate::output::{escape_controls, format_optional, print_json, print_line, print_table};
 
-/// Show a relay's sessions and links
+/// Show a relay's sessions and links, or a gateway's load and audiences
 ///
 /// IN is what the relay asked the peer for, and OUT is what the peer asked for.
 #[derive(clap::Args)]
@@ -25,7 +26,19 @@ pub struct Args {
 pub fn run(Args { admin }: Args) -> Result<(), CliError> {
     let client = admin.build_client()?;
     run_client(async {
-        let relay = client.get_relay(&admin.address).await?;
+        let relay = match client.get_relay(&admin.address).await {
+            Err(relay_error) if relay_error.is_other_server() => {
+                return match client.get_gateway(&admin.address).await {
+                    Ok(gateway) if admin.json => print_json(&serde_json::json!({ "gateway": gateway })),
+                    Ok(gateway) => print_gateway(gateway),
+                    Err(error) if error.is_other_server() => {
+                        Err(anyhow::anyhow!("{relay_error}; as a gateway: {error}").into())
+                    }
+                    Err(error) => Err(error.into()),
+                };
+            }
+            result => result?,
+        };
         let mut sessions = client.list_sessions(&admin.address).await?;
         let links = client.list_links(&admin.address).await?;
         if admin.json {

@@ -3,12 +3,14 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use trackmesh::Path;
+use trackmesh_admin::client::AdminClient;
 use trackmesh_admin::joins::{JoinTrace, TracedStage, trace_joins};
 use trackmesh_admin::trace::{DEFAULT_MAX_DELAY, Diagnosis, Hop, Source, trace_track};
 
 use crate::admin_args::AdminArgs;
 use crate::client_args::run_client;
 use crate::error::CliError;
+use crate::gateway_report::print_viewer;
 use crate::output::{escape_controls, format_optional, print_json, print_line, print_table};
 
 /// Follow a track from a relay to its publisher, or show where it stops and why
@@ -30,18 +32,33 @@ pub struct Args {
     #[arg(long, value_name = "COUNT", num_args = 0..=1, require_equals = true, default_missing_value = "5", conflicts_with = "max_delay")]
     slow_joins: Option<usize>,
 
+    /// Instead, ask a gateway for the recent subscriptions of this token subject, token id, session id or address
+    #[arg(long, value_name = "SUBJECT", conflicts_with_all = ["max_delay", "slow_joins", "path"])]
+    viewer: Option<String>,
+
     /// The whole path of one track, or any prefix with --slow-joins
-    path: Path,
+    #[arg(required_unless_present = "viewer")]
+    path: Option<Path>,
 }
 
-pub fn run(Args { admin, max_delay, slow_joins, path }: Args) -> Result<(), CliError> {
+pub fn run(Args { admin, max_delay, slow_joins, viewer, path }: Args) -> Result<(), CliError> {
     let client = admin.build_client()?;
     run_client(async {
+        let Some(path) = path else {
+            return trace_viewer(&client, &admin, &viewer.unwrap_or_default()).await;
+        };
         if let Some(max_count) = slow_joins {
             let trace = trace_joins(&client, &admin.address, &path, max_count).await?;
             return if admin.json { print_json(&trace) } else { print_joins(trace) };
         }
-        let trace = trace_track(&client, &admin.address, &path, max_delay.into()).await?;
+        let trace = match trace_track(&client, &admin.address, &path, max_delay.into()).await {
+            Err(error) if error.is_other_server() && client.get_gateway(&admin.address).await.is_ok() => {
+                let message =
+                    "is a gateway: use `--viewer SUBJECT`, or trace the path from the gateway's relay";
+                return Err(CliError::usage(anyhow::anyhow!("`--admin` {} {message}", admin.address)));
+            }
+            result => result?,
+        };
         if admin.json {
             print_json(&trace)?;
         } else {
@@ -59,6 +76,26 @@ pub fn run(Args { admin, max_delay, slow_joins, path }: Args) -> Result<(), CliE
             diagnosis => Err(anyhow::anyhow!("{path}: {diagnosis}").into()),
         }
     })
+}
+
+async fn trace_viewer(client: &AdminClient, admin: &AdminArgs, viewer: &str) -> Result<(), CliError> {
+    let sessions = match client.list_viewers(&admin.address, viewer).await {
+        Err(error) if error.is_other_server() && client.get_relay(&admin.address).await.is_ok() => {
+            let message = "is a relay, and `--viewer` needs a gateway's admin address";
+            return Err(CliError::usage(anyhow::anyhow!("`--admin` {} {message}", admin.address)));
+        }
+        result => result?,
+    };
+    if admin.json {
+        print_json(&sessions)?;
+    }
+    if sessions.is_empty() {
+        return Err(anyhow::anyhow!("the gateway has no open or recent session of {viewer:?}").into());
+    }
+    sessions
+        .into_iter()
+        .filter(|_| !admin.json)
+        .try_for_each(|session| print_viewer(session).and_then(|()| print_line("")))
 }
 
 fn print_joins(JoinTrace { joins, errors }: JoinTrace) -> Result<(), CliError> {

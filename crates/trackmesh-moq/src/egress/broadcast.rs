@@ -123,6 +123,11 @@ impl Broadcast {
         listing
     }
 
+    /// Returns whether `source` has declared `track` as video or audio.
+    pub(super) fn is_continuous(&self, track: &Path, source: Source) -> bool {
+        !is_catalog(track) && !self.sparse_epoch_counts.contains_key(&(track.clone(), source))
+    }
+
     pub(super) fn is_track_live(&self, track: &Path, source: Source) -> bool {
         self.live_epoch_counts.contains_key(&(track.clone(), source))
     }

@@ -1,6 +1,6 @@
 //! Answers viewers' fetches of past groups from the mesh's caches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,6 +17,9 @@ use crate::message::{Message, parse_timestamp};
 const START_TIMEOUT: Duration = Duration::from_millis(300);
 /// Small groups, such as single audio frames, are fetched about this many bytes at a time.
 const READ_AHEAD_BYTES: usize = 32 << 10;
+
+/// Bounds the groups that were read ahead for earlier requests: one answer for each of 60 replays at different times.
+const MAX_SPARE_BYTES: usize = 2 << 20;
 
 /// The frames of MoQ groups, by sequence.
 type Groups = BTreeMap<u64, Vec<(Timestamp, Bytes)>>;
@@ -54,6 +57,8 @@ pub(super) struct Fetcher {
     fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
     /// The complete groups in the last answer of the mesh.
     groups: Groups,
+    /// The unread groups of earlier answers, oldest answer first, each with its size.
+    spare_answers: VecDeque<(Groups, usize)>,
     read_ahead_count: u64,
 }
 
@@ -63,7 +68,14 @@ impl Fetcher {
         timescale: Option<Timescale>,
         fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
     ) -> Self {
-        Self { path, timescale, fetch_sender, groups: BTreeMap::new(), read_ahead_count: 1 }
+        Self {
+            path,
+            timescale,
+            fetch_sender,
+            groups: BTreeMap::new(),
+            spare_answers: VecDeque::new(),
+            read_ahead_count: 1,
+        }
     }
 
     /// Reports the first demand for the track of `producer`. Then answers one request at a time, until the sender of
@@ -109,10 +121,24 @@ impl Fetcher {
         }
     }
 
+    /// Sets `self.groups` aside, and returns whether an earlier answer with group `sequence` has replaced it. Readers at
+    /// different times would otherwise discard each other's answers, and need a round trip for each group.
+    fn restore_answer(&mut self, sequence: u64) -> bool {
+        let index = self.spare_answers.iter().position(|(groups, _)| groups.contains_key(&sequence));
+        let restored = index.and_then(|index| self.spare_answers.remove(index)).unwrap_or_default().0;
+        let groups = std::mem::replace(&mut self.groups, restored);
+        let byte_count = groups.values().flatten().map(|frame| size_of_val(frame) + frame.1.len()).sum();
+        self.spare_answers.extend((byte_count > 0).then_some((groups, byte_count)));
+        while self.spare_answers.iter().map(|(_, byte_count)| byte_count).sum::<usize>() > MAX_SPARE_BYTES {
+            self.spare_answers.pop_front();
+        }
+        index.is_some()
+    }
+
     /// Puts the MoQ group `sequence` in `self.groups`, if the mesh has it.
     async fn load_group(&mut self, sequence: u64, newest: GroupNumbers) -> moq_net::Result<()> {
         let distance = newest.sequence.checked_sub(sequence).ok_or(Error::NotFound)?;
-        if self.groups.contains_key(&sequence) {
+        if self.groups.contains_key(&sequence) || self.restore_answer(sequence) {
             return Ok(());
         }
         let search = GroupSearch::new(sequence, newest.mesh_group, distance);

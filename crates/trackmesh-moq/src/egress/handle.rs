@@ -13,6 +13,7 @@ use super::listing::ListingRequest;
 use super::switches::SwitchCounters;
 use crate::ingest::MAX_TRACKS;
 use crate::names::TrackName;
+use crate::replay::TrackKind;
 
 /// A task that has not swept its tracks for this long is not forwarding frames either.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,6 +53,7 @@ pub(crate) struct EgressHandle {
     pub(super) subscriber: watch::Receiver<SubscriberHandle>,
     pub(super) watcher: WatcherHandle,
     pub(super) encoder_sender: mpsc::UnboundedSender<EncoderRequest>,
+    pub(super) kind_sender: mpsc::UnboundedSender<(Path, oneshot::Sender<TrackKind>)>,
     pub(super) unlisted_prefix_count: watch::Receiver<usize>,
     pub(super) activity: Arc<Mutex<TaskActivity>>,
 }
@@ -81,6 +83,18 @@ impl EgressHandle {
     /// Returns whether the mesh has been listed, and a relay is connected.
     pub(crate) fn is_ready(&self) -> bool {
         *self.unlisted_prefix_count.borrow() == 0 && self.subscriber.borrow().get_session_status().is_some()
+    }
+
+    /// Returns `None` unless the track has a viewer.
+    pub(crate) async fn get_track_kind(&self, path: Path) -> Option<TrackKind> {
+        let (reply, kind) = oneshot::channel();
+        self.kind_sender.send((path, reply)).ok()?;
+        kind.await.ok()
+    }
+
+    /// Returns the id of the relay from which viewers are served.
+    pub(crate) fn get_active_relay(&self) -> Option<String> {
+        Some(self.subscriber.borrow().get_session_status()?.peer)
     }
 
     pub(crate) fn is_stalled(&self) -> bool {

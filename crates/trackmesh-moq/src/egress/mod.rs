@@ -64,6 +64,7 @@ use crate::ingest::is_catalog_name;
 use crate::names::{TrackName, get_broadcast_prefix};
 use crate::origin::spawn_origin;
 use crate::refusal::Refusal;
+use crate::replay::TrackKind;
 
 /// The time between two checks for tracks that have lost their last viewer.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
@@ -83,6 +84,7 @@ pub(crate) struct Egress {
     lifted_denials: LiftedDenials,
     request_receiver: mpsc::Receiver<TrackRequest>,
     start_receiver: mpsc::UnboundedReceiver<StartRequest>,
+    kind_receiver: mpsc::UnboundedReceiver<(Path, oneshot::Sender<TrackKind>)>,
     /// Each viewed track has at most one fetch in flight.
     fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
     fetch_receiver: mpsc::UnboundedReceiver<FetcherRequest>,
@@ -120,6 +122,7 @@ impl Egress {
         watcher.set_granted_interest(config.prefixes.clone());
         let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (start_sender, start_receiver) = mpsc::unbounded_channel();
+        let (kind_sender, kind_receiver) = mpsc::unbounded_channel();
         let (fetch_sender, fetch_receiver) = mpsc::unbounded_channel();
         let (encoder_sender, encoder_receiver) = mpsc::unbounded_channel();
         let mut directory = Directory::new(spawn_origin(moq_net::Hop::random(), pool), request_sender);
@@ -136,6 +139,7 @@ impl Egress {
             origin: directory.origin.consume(),
             switches: directory.switches.clone(),
             start_sender,
+            kind_sender,
             lifted_denials: LiftedDenials::default(),
             subscriber: reconnection.watch_subscriber(),
             watcher: watcher.handle(),
@@ -154,6 +158,7 @@ impl Egress {
             lifted_denials: handle.lifted_denials.clone(),
             request_receiver,
             start_receiver,
+            kind_receiver,
             fetch_sender,
             fetch_receiver,
             fetch_replies: HashMap::new(),
@@ -205,6 +210,10 @@ impl Egress {
                 }
                 Some(StartRequest { path, group, max_age, reply }) = self.start_receiver.recv() => {
                     self.update_writer(&path, |writer| writer.prepare_start(group, max_age, reply))
+                }
+                // Sending fails only if the session has closed.
+                Some((path, reply)) = self.kind_receiver.recv() => {
+                    let _ = self.find_track_kind(&path).map(|kind| reply.send(kind));
                 }
                 Some(request) = self.fetch_receiver.recv() => match request {
                     FetcherRequest::Start(path) => self.update_writer(&path, TrackWriter::start_track),
@@ -333,6 +342,17 @@ impl Egress {
         } else if writer.ends_cleanly(false) && !writer.is_starting() {
             self.get_track(path).end_writer(false);
         }
+    }
+
+    fn find_track_kind(&self, path: &Path) -> Option<TrackKind> {
+        let (track, broadcast) = (self.tracks.get(path)?, self.directory.get_broadcast(path)?);
+        Some(match &track.writer {
+            Some(writer) if broadcast.is_continuous(path, track.source) => match writer.is_native() {
+                true => TrackKind::UntimedMedia,
+                false => TrackKind::Media,
+            },
+            _ => TrackKind::Sparse,
+        })
     }
 
     fn start_fetch(&mut self, MeshFetch { path, epoch, groups, reply }: MeshFetch) {

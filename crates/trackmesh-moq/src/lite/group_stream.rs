@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
-use super::subscription::{Subscription, Subscriptions};
+use super::subscription::Subscription;
+use crate::viewer_log::GroupOutcome;
 
 /// The bounds of the time for which a group is still sent once a later one has begun. Between them it is the max age.
 const MIN_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -80,19 +81,32 @@ pub(super) fn spawn_group<W: SendStream + 'static>(
     let (task_control, subscription) = (control.clone(), subscription.clone());
     let task = tokio::spawn(async move {
         let (control, table) = (&*task_control, &*subscription.table);
+        let record_outcome = |outcome| {
+            let successor_time = control.0.lock().successor_time;
+            table.log.record_group(
+                &subscription.record,
+                outcome,
+                successor_time.map_or(Duration::ZERO, |time| time.elapsed()),
+            );
+        };
         let code = tokio::select! {
             biased;
             code = control.wait_for_command(|commands| commands.reset_code) => code,
-            result = write_group(&mut stream, header, group, control, table) => match result {
-                Ok(()) => return,
+            result = write_group(&mut stream, header, group, control, &subscription) => match result {
+                Ok(()) => return record_outcome(GroupOutcome::Delivered),
                 Err(error) => error.to_code(),
             },
             () = wait_for_expiry(control, &subscription) => {
                 tracing::debug!(sequence, max_age = ?subscription.get_max_age(), "a slow viewer skips a group");
                 table.traffic.record_skipped_group();
-                StreamError::Old.to_code()
+                record_outcome(GroupOutcome::Skipped);
+                return stream.reset(StreamError::Old.to_code());
             }
         };
+        // `Cancel` means that the viewer has unsubscribed, or has stopped the stream.
+        if code != StreamError::Cancel.to_code() {
+            record_outcome(GroupOutcome::Aborted);
+        }
         stream.reset(code);
     });
     (control, task)
@@ -114,8 +128,9 @@ async fn write_group<W: SendStream>(
     mut output: Vec<u8>,
     mut group: group::Consumer,
     control: &GroupControl,
-    table: &Subscriptions,
+    subscription: &Subscription,
 ) -> Result<(), StreamError> {
+    let (table, mut is_first_frame) = (&*subscription.table, true);
     let wait_for_priority = || control.wait_for_command(|commands| commands.priority.take());
     let (mut previous_timestamp, mut known_frame_count) = (0, 0);
     loop {
@@ -166,6 +181,9 @@ async fn write_group<W: SendStream>(
             }
         }
         previous_timestamp = timestamp;
+        if std::mem::take(&mut is_first_frame) {
+            table.log.record_keyframe(&subscription.record);
+        }
     }
     stream.finish().or(Err(StreamError::Cancel))?;
     loop {

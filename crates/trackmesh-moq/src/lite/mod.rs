@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moq_net::web_transport_trait::{RecvStream, SendStream, Session};
-use moq_net::{Path, PathOwned, StreamError, Version, origin};
+use moq_net::{Path, PathOwned, StreamError, Version, origin, track};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -27,15 +27,17 @@ use self::announcements::AnnouncementStream;
 pub(crate) use self::library_session::LibrarySession;
 use self::retractions::Retractions;
 pub(crate) use self::shared_listing::SharedListings;
-use self::subscription::{Subscription, Subscriptions};
+use self::subscription::Subscriptions;
 pub(crate) use self::transport::FilteredTransport;
 use self::transport::{ReplayedStream, RequestStream};
 pub(crate) use self::wire::Draft;
-use self::wire::{Preferences, Request};
+use self::wire::Request;
 use crate::context::Context;
 use crate::egress::{NEWEST_GROUP, StartRequest};
 use crate::names::{build_track_path, parse_broadcast_prefix};
+use crate::refusal::REWIND_UNAVAILABLE;
 use crate::session::Link;
+use crate::viewer_log::{TrackRecord, ViewerLog};
 
 /// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
@@ -43,12 +45,16 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 const CONTROL_PRIORITY: u8 = u8::MAX;
 /// Bounds the search for a subscription's broadcast. After that the MoQ library sends its groups itself.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the wait for the answer to a request, which is only recorded. The web player gives up after as long.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Viewer<S: Session> {
     transport: Arc<S>,
     draft: Draft,
     /// Has the broadcasts that the viewer may get.
     origin: origin::Consumer,
+    /// Has the tracks that the viewer gets. It is `origin`, unless the viewer has a replay.
+    track_origin: origin::Consumer,
     listings: SharedListings,
     retractions: Retractions,
     subscriptions: Arc<Subscriptions>,
@@ -60,7 +66,8 @@ struct Viewer<S: Session> {
 pub(crate) fn filter_requests<S>(
     transport: FilteredTransport<S>,
     version: Version,
-    origin: origin::Consumer,
+    (origin, track_origin): (origin::Consumer, origin::Consumer),
+    log: Arc<ViewerLog>,
     context: &Context,
     link: &Link,
 ) where
@@ -68,13 +75,14 @@ pub(crate) fn filter_requests<S>(
 {
     let Some(draft) = Draft::from_version(version) else { return };
     let traffic = context.loads[link.worker_index].traffic.clone();
-    let subscriptions = Arc::new(Subscriptions::new(draft, link.connection.is_none(), traffic));
+    let subscriptions = Arc::new(Subscriptions::new(draft, link.connection.is_none(), traffic, log));
     let (library_sender, retractions) =
         (transport.divert_requests(subscriptions.clone()), Retractions::default());
     let viewer = Arc::new(Viewer {
         transport: transport.inner,
         draft,
         origin,
+        track_origin,
         retractions,
         subscriptions,
         listings: context.listings.clone(),
@@ -110,17 +118,31 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
             {
                 StreamError::Unroutable
             }
-            // Sending fails only if the session has closed.
             Some((request, length)) => {
-                let subscription = match request {
-                    Request::Track { broadcast, name, subscription: Some((id, preferences)), .. } => {
-                        self.register_subscription(&broadcast, &name, id, preferences).await
+                let (mut subscription, mut recorded_request) = (None, None);
+                if let Request::Track { broadcast, name, subscription: preferences, .. } = request {
+                    let absolute_name = format!("/{}", self.origin.absolute(&broadcast));
+                    let record = self.subscriptions.log.record_request(&absolute_name, &name);
+                    if let Some((id, preferences)) = preferences
+                        && let Ok(track) = self.find_track(&broadcast, &name).await
+                    {
+                        subscription = Some(self.subscriptions.insert_subscription(
+                            id,
+                            track,
+                            preferences,
+                            record.clone(),
+                        ));
                     }
-                    _ => None,
-                };
+                    recorded_request = record.awaits_answer().then_some((broadcast, name, record));
+                }
                 subscription.iter().for_each(|subscription| subscription.observe_updates(&head[length..]));
                 let reader = ReplayedStream { head: head.into(), inner: reader, subscription };
-                return drop(self.library_sender.send((writer, reader)));
+                // Sending fails only if the session has closed.
+                drop(self.library_sender.send((writer, reader)));
+                if let Some((broadcast, name, record)) = recorded_request {
+                    Box::pin(self.record_answer(&broadcast, &name, &record)).await;
+                }
+                return;
             }
         };
         writer.reset(error.to_code());
@@ -139,17 +161,23 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
         Some((Request::Other, head.len()))
     }
 
-    /// It precedes the library's own search, so it cannot find a later encoder's track than the library does.
-    async fn register_subscription(
-        &self,
-        broadcast: &Path<'_>,
-        name: &str,
-        id: u64,
-        preferences: Preferences,
-    ) -> Option<Arc<Subscription>> {
-        let request = self.origin.request_broadcast(broadcast.as_str());
-        let track = timeout(RESOLUTION_TIMEOUT, request).await.ok()?.ok()?.track(name).ok()?;
-        Some(self.subscriptions.insert_subscription(id, track, preferences))
+    /// For a subscription it precedes the library's own search, so it cannot find a later encoder's track than the library does.
+    async fn find_track(&self, broadcast: &Path<'_>, name: &str) -> moq_net::Result<track::Consumer> {
+        let request = self.track_origin.request_broadcast(broadcast.as_str());
+        timeout(RESOLUTION_TIMEOUT, request).await.or(Err(moq_net::Error::Timeout))??.track(name)
+    }
+
+    /// Waits for the answer that the library gives the viewer.
+    async fn record_answer(&self, broadcast: &Path<'_>, name: &str, record: &TrackRecord) {
+        let query = async { self.find_track(broadcast, name).await?.query().await };
+        let result = timeout(ANSWER_TIMEOUT, query).await.unwrap_or(Err(moq_net::Error::Timeout));
+        let describe_error = |error| match (error, REWIND_UNAVAILABLE) {
+            (moq_net::Error::App(code), moq_net::Error::App(expected)) if code == expected => {
+                "rewind_unavailable".into()
+            }
+            (error, _) => error.to_string(),
+        };
+        self.subscriptions.log.record_answer(record, result.map(drop).map_err(describe_error));
     }
 
     /// Returns whether the library may serve a request for the track `name`, once that has the groups from `start`.

@@ -12,6 +12,7 @@ use super::MAX_REQUEST_BYTES;
 use super::group_stream::GroupControl;
 use super::wire::{Draft, Preferences};
 use crate::load::Traffic;
+use crate::viewer_log::{TrackRecord, ViewerLog};
 
 /// The subscriptions of one session, by id.
 pub(super) struct Subscriptions {
@@ -19,11 +20,13 @@ pub(super) struct Subscriptions {
     /// Whether each write is a message of its own, as on WebSocket.
     pub is_message_oriented: bool,
     pub traffic: Arc<Traffic>,
+    pub log: Arc<ViewerLog>,
     by_id: Mutex<HashMap<u64, Weak<Subscription>>>,
 }
 
 pub(super) struct Subscription {
     pub table: Arc<Subscriptions>,
+    pub record: Arc<TrackRecord>,
     id: u64,
     track: track::Consumer,
     state: Mutex<State>,
@@ -37,8 +40,13 @@ struct State {
 }
 
 impl Subscriptions {
-    pub(super) fn new(draft: Draft, is_message_oriented: bool, traffic: Arc<Traffic>) -> Self {
-        Self { draft, is_message_oriented, traffic, by_id: Mutex::default() }
+    pub(super) fn new(
+        draft: Draft,
+        is_message_oriented: bool,
+        traffic: Arc<Traffic>,
+        log: Arc<ViewerLog>,
+    ) -> Self {
+        Self { draft, is_message_oriented, traffic, log, by_id: Mutex::default() }
     }
 
     /// The subscription lasts for as long as the result.
@@ -47,9 +55,11 @@ impl Subscriptions {
         id: u64,
         track: track::Consumer,
         preferences: Preferences,
+        record: Arc<TrackRecord>,
     ) -> Arc<Subscription> {
+        self.log.start_subscription(&record);
         let state = Mutex::new(State { preferences, input: Vec::new(), newest_group: None });
-        let subscription = Arc::new(Subscription { table: self.clone(), id, track, state });
+        let subscription = Arc::new(Subscription { table: self.clone(), record, id, track, state });
         self.by_id.lock().insert(id, Arc::downgrade(&subscription));
         subscription
     }
@@ -99,6 +109,7 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
+        self.table.log.end_subscription(&self.record);
         let mut by_id = self.table.by_id.lock();
         if by_id.get(&self.id).is_some_and(|entry| entry.strong_count() == 0) {
             by_id.remove(&self.id);
