@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs what the gateway's end-to-end tests need, and runs them.
-# `run.sh click-time.js` runs the click-to-picture benchmark instead.
+# `run.sh click-time.js` runs the click-to-picture benchmark instead, and likewise `flip-time.js` and `rendition-time.js`.
 set -euo pipefail
 cd "$(dirname "$0")"
 if ! command -v ffmpeg >/dev/null || ! command -v "${CHROMIUM:-chromium}" >/dev/null; then
@@ -9,6 +9,7 @@ if ! command -v ffmpeg >/dev/null || ! command -v "${CHROMIUM:-chromium}" >/dev/
 fi
 npm ci --silent --prefix ..
 npm ci --silent
+npm ci --silent --prefix ../../examples/player
 [[ -v TRACKMESH_BINARY ]] || cargo build --release -p trackmesh-cli
 if (($#)); then
     exec node --test-reporter=spec "$@"
