@@ -142,14 +142,15 @@ fn check_readiness(relay: &dyn Relay) -> Result<(), &'static str> {
 
 pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
     let readiness = check_readiness(relay);
-    let (metrics, now) = relay.read_core(|core, now| (core.get_metrics(), now));
+    let metrics = relay.read_metrics();
+    let (incarnation, now) = relay.read_core(|core, now| (core.get_incarnation(), now));
     let copy_entries =
         |map: &BTreeMap<&str, u64>| map.iter().map(|(&key, &value)| (key.into(), value)).collect();
     let expiry = relay.get_tls().and_then(|tls| tls.expires_at.duration_since(UNIX_EPOCH).ok());
     let congestion_control = relay.get_congestion_control();
     let status = RelayStatus {
         id: relay.get_id().to_string(),
-        incarnation: Some(relay.read_core(|core, _| core.get_incarnation()).to_string()),
+        incarnation: Some(incarnation.to_string()),
         version: env!("CARGO_PKG_VERSION").into(),
         listen_address: relay.get_listen_address().to_string(),
         is_ready: readiness.is_ok(),

@@ -48,6 +48,8 @@ pub trait Relay: Send + Sync + 'static {
     fn get_outages(&self) -> &Outages;
     /// Calls `inspect` once, with the state machine locked. `inspect` only copies.
     fn inspect_core(&self, inspect: &mut dyn FnMut(&RelayCore, Timestamp));
+    /// Returns the metrics of the state machine and of its threads.
+    fn read_metrics(&self) -> trackmesh_proto::status::Metrics;
 }
 
 /// What protects an admin listener that is not loopback. Each call returns the current value.

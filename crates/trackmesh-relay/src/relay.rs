@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{mpsc, watch};
 use trackmesh_admin::links::Outages;
 use trackmesh_auth::{RelayTls, TokenVerifier};
+use trackmesh_proto::status::Metrics;
 use trackmesh_proto::{
     Authorizer, CloseReason, Grant, RelayConfig, RelayCore, RelayId, SessionId, Timestamp, TokenIdentity,
 };
@@ -47,13 +48,14 @@ impl Relay {
         bound_admin_address: SocketAddr,
     ) -> io::Result<Arc<Self>> {
         let max_threads = config.threads.map_or_else(|| read_cpu_limit().ceil() as usize, NonZeroUsize::get);
+        let min_threads = config.min_threads.map_or(1, NonZeroUsize::get).min(max_threads);
         let protocol_config = build_protocol_config(&config, bound_admin_address);
         let config = Arc::new(CurrentConfig(watch::Sender::new(Arc::new(config))));
         let mut core = RelayCore::new(read_clock(), protocol_config, getrandom::u64()?);
         core.set_authorizer(config.clone());
         let (id_conflict_sender, id_conflicts) = mpsc::channel(MAX_QUEUED_ID_CONFLICTS);
         tokio::spawn(log_id_conflicts(id_conflicts));
-        let driver = IoDriver::new(core, max_threads, id_conflict_sender)?;
+        let driver = IoDriver::new(core, min_threads..=max_threads, id_conflict_sender)?;
         let (neighbours, open_connections) = Default::default();
         Ok(Arc::new(Self {
             driver,
@@ -137,6 +139,10 @@ impl trackmesh_admin::Relay for Relay {
 
     fn inspect_core(&self, inspect: &mut dyn FnMut(&RelayCore, Timestamp)) {
         self.driver.read_core(inspect);
+    }
+
+    fn read_metrics(&self) -> Metrics {
+        self.driver.read_metrics()
     }
 }
 

@@ -13,6 +13,7 @@ static HOST_CORE_COUNT: LazyLock<usize> = LazyLock::new(count_host_cores);
 
 /// Workers that are busier have no capacity for a backlog.
 const MAX_WORKER_LOAD: f32 = 0.9;
+const MIN_CONTENDED_WAIT_RATIO: f32 = 0.1;
 
 thread_local! {
     /// The kernel counts for each thread, and a task may migrate between two calls. All endpoints on one thread
@@ -21,27 +22,47 @@ thread_local! {
         RefCell::new((CpuMonitor::default(), File::open("/proc/thread-self/schedstat").ok()));
 }
 
-/// Calls [`Endpoint::set_cpu_shortage`] and [`Endpoint::set_cpu_load`] with the state of the calling thread.
+/// The state of one thread, for its endpoint.
+#[derive(Clone, Copy, Debug)]
+pub struct CpuSample {
+    is_short_of_cpu: bool,
+    load: CpuLoad,
+}
+
+impl CpuSample {
+    /// Returns whether other threads compete for this one's core.
+    pub fn is_contended(self) -> bool {
+        self.load.wait_ratio > MIN_CONTENDED_WAIT_RATIO
+    }
+
+    /// `worker_load` is the busy share of all the workers that the thread may start, and replaces its own if it is higher.
+    pub fn with_worker_load(self, worker_load: f32) -> Self {
+        let run_ratio = self.load.run_ratio.max(worker_load - self.load.wait_ratio);
+        let is_short_of_cpu = self.is_short_of_cpu || worker_load > MAX_WORKER_LOAD;
+        Self { is_short_of_cpu, load: CpuLoad { run_ratio, ..self.load } }
+    }
+
+    /// Calls [`Endpoint::set_cpu_shortage`] and [`Endpoint::set_cpu_load`].
+    pub fn report(self, endpoint: &mut impl Endpoint, now: Timestamp) {
+        endpoint.set_cpu_shortage(now, self.is_short_of_cpu);
+        endpoint.set_cpu_load(self.load);
+    }
+}
+
+/// Returns the state of the calling thread.
 ///
-/// A driver calls this whenever it wakes, before it passes input or a timeout to `endpoint`. It needs no timer, and
+/// A driver reports it whenever it wakes, before it passes input or a timeout to its endpoint. This needs no timer, and
 /// reads two files at most every 250 ms. Without Linux's `/proc`, the endpoint notices only its late timers.
-///
-/// `worker_load` is the busy share of all the workers that the thread may start, and replaces its own if it is higher.
-pub fn report_cpu_shortage(endpoint: &mut impl Endpoint, now: Timestamp, worker_load: f32) {
-    endpoint.set_cpu_shortage(now, detect_cpu_shortage(now) || worker_load > MAX_WORKER_LOAD);
-    let load = MONITOR.with_borrow(|(monitor, _)| monitor.get_load());
-    endpoint.set_cpu_load(CpuLoad { run_ratio: load.run_ratio.max(worker_load - load.wait_ratio), ..load });
+pub fn sample_cpu(now: Timestamp) -> CpuSample {
+    let is_short_of_cpu = detect_cpu_shortage(now);
+    CpuSample { is_short_of_cpu, load: MONITOR.with_borrow(|(monitor, _)| monitor.get_load()) }
 }
 
-/// Like [`report_cpu_shortage`], for a client. It reports only [`CpuMonitor::is_saturated`].
+/// Reports [`sample_cpu`] to a client, whose only shortage is [`CpuMonitor::is_saturated`].
 pub fn report_cpu_saturation(endpoint: &mut impl Endpoint, now: Timestamp) {
-    let is_saturated = detect_cpu_shortage(now) && MONITOR.with_borrow(|(monitor, _)| monitor.is_saturated());
-    endpoint.set_cpu_shortage(now, is_saturated);
-    report_cpu_load(endpoint);
-}
-
-fn report_cpu_load(endpoint: &mut impl Endpoint) {
-    endpoint.set_cpu_load(MONITOR.with_borrow(|(monitor, _)| monitor.get_load()));
+    let mut sample = sample_cpu(now);
+    sample.is_short_of_cpu &= MONITOR.with_borrow(|(monitor, _)| monitor.is_saturated());
+    sample.report(endpoint, now);
 }
 
 fn detect_cpu_shortage(now: Timestamp) -> bool {

@@ -22,13 +22,13 @@ mod socket;
 mod tls;
 
 pub use address::{AddressError, validate_address};
-pub use clock::{read_clock, to_instant};
+pub use clock::{read_clock, read_thread_cpu_time, to_instant};
 pub use congestion::BbrSupervisor;
 pub use congestion_control::{CongestionControl, warn_if_bbr_unavailable};
 pub use connection::{Connection, NonBlockingSocket, ReadStatus};
 pub use connector::{Connector, DialEvent};
 pub use cpu_limit::read_cpu_limit;
-pub use cpu_monitor::{report_cpu_saturation, report_cpu_shortage};
+pub use cpu_monitor::{CpuSample, report_cpu_saturation, sample_cpu};
 pub use cpu_placement::{get_current_core, leave_core};
 pub use dial::{dial_plaintext, dial_tls, dial_tls_host};
 pub use memory::{compute_default_cache_bytes, read_memory_limit};

@@ -71,6 +71,8 @@ impl Launcher {
         Command::new(binary)
             .args(arguments.split_whitespace())
             .env_clear()
+            // A variable, because a relay of an earlier version refuses the setting.
+            .envs(std::env::vars_os().filter(|(name, _)| name == "TRACKMESH_MIN_THREADS"))
             .current_dir(&self.output_directory)
             .process_group(self.group_leader.id() as i32)
             .stdin(Stdio::piped())

@@ -35,6 +35,7 @@ pub(super) struct Settings {
     pub admin_advertise: Option<RemoteAddress>,
     pub transit_cost: Option<u32>,
     pub threads: Option<NonZeroUsize>,
+    pub min_threads: Option<NonZeroUsize>,
     #[serde(deserialize_with = "parse_optional")]
     pub congestion_control: Option<CongestionControl>,
     #[serde(with = "humantime_serde")]

@@ -41,9 +41,13 @@ pub struct Flags {
     #[arg(long, env = "TRACKMESH_TRANSIT_COST", value_name = "COST")]
     transit_cost: Option<u32>,
 
-    /// Maximum number of I/O threads, of which one runs the protocol [default: the available cores]
+    /// Maximum number of threads that serve sessions [default: the available cores]
     #[arg(long, env = "TRACKMESH_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
+
+    /// Number of those threads that are in use without load, up to the maximum [default: 1]
+    #[arg(long, env = "TRACKMESH_MIN_THREADS", value_name = "COUNT")]
+    min_threads: Option<NonZeroUsize>,
 
     /// TCP congestion control algorithm, such as cubic [default: bbr if allowed, else the kernel's]
     #[arg(long, env = "TRACKMESH_CONGESTION_CONTROL", value_name = "NAME")]
@@ -79,7 +83,8 @@ impl Flags {
         }
         override_options!(
             id => id, listen => listen, admin => admin, admin_advertise => admin_advertise,
-            transit_cost => transit_cost, threads => threads, congestion_control => congestion_control,
+            transit_cost => transit_cost, threads => threads, min_threads => min_threads,
+            congestion_control => congestion_control,
             tls_ca => tls.ca, tls_cert => tls.cert, tls_key => tls.key, access.deny_list => auth.deny_list
         );
         if !self.access.token_keys.is_empty() {

@@ -35,6 +35,7 @@ pub struct Config {
     pub(crate) listen: SocketAddr,
     pub(crate) admin: SocketAddr,
     pub(crate) threads: Option<NonZeroUsize>,
+    pub(crate) min_threads: Option<NonZeroUsize>,
     /// `None` is BBR if the kernel allows it.
     pub(crate) congestion_control: Option<CongestionControl>,
     pub(crate) drain_timeout: Duration,
@@ -150,6 +151,7 @@ impl Config {
             listen: get_address(settings.listen, DEFAULT_PORT),
             admin: get_address(settings.admin, 0),
             threads: settings.threads,
+            min_threads: settings.min_threads,
             congestion_control: settings.congestion_control,
             drain_timeout: settings.drain_timeout.unwrap_or(DEFAULT_DRAIN_TIMEOUT),
             peers: settings.peers,

@@ -35,6 +35,7 @@ impl Config {
             ("`listen`", config.listen != self.listen),
             ("`admin`", config.admin != self.admin),
             ("`threads`", config.threads != self.threads),
+            ("`min_threads`", config.min_threads != self.min_threads),
             ("whether TLS is in use", config.settings.tls.ca.is_some() != self.tls.is_some()),
         ];
         match changes.into_iter().find(|(_, has_changed)| *has_changed) {

@@ -1,143 +1,235 @@
-//! How many workers a relay uses, and how much of the socket work each thread has (`journal/threads.md`).
+//! How many threads a relay uses, and which sessions' work each has (`journal/worker-threads.md`).
 //!
-//! Shard 0 is the protocol thread's own. A load is the share of time in which a thread is busy.
+//! Worker `n` runs on thread `n`, and thread 0 is the protocol thread. A load is the share of time in which a thread is
+//! busy, which includes waiting for a processor core or for the lock.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use trackmesh_proto::Timestamp;
 
 /// Workers start above this load of the protocol thread. Below it they would only add delay and wake-ups.
 const START_LOAD: f64 = 0.6;
+/// The thread must also run for this share of the time. Otherwise it waits for a core, and so would the workers.
+const START_CPU_LOAD: f64 = 0.5;
 /// They stop when all threads together have less.
 const STOP_LOAD: f64 = 0.45;
-/// Less socket work than this costs as much to hand over as to do.
-const MIN_SOCKET_LOAD: f64 = 0.1;
-/// A worker is added when the mean load of the workers exceeds this.
-const WORKER_LOAD: f64 = 0.6;
-/// When no worker can be added, the protocol thread takes the work above this, if it has less itself.
-const MAX_WORKER_LOAD: f64 = 0.75;
-/// How long a worker outlasts the load that needed it.
-const WORKER_HOLD_DURATION: Duration = Duration::from_secs(2);
+/// Less output than this costs as much to hand over as to write.
+const MIN_OUTPUT_LOAD: f64 = 0.1;
+/// Above this mean load the threads double. One with less keeps its sessions. The flush budget aims a little lower.
+const MAX_THREAD_LOAD: f64 = 0.72;
+/// They halve if that leaves a mean load below this.
+const MAX_HALVED_LOAD: f64 = 0.5;
+/// Threads with this load in one sample have an unknown demand.
+const SATURATED_LOAD: f64 = 0.9;
+/// Their number then rises to at least this. A session moves cheaply only before a crowd's joins.
+const SATURATED_THREAD_COUNT: usize = 8;
+/// The protocol thread gets this much less, because its delay is that of all threads.
+const PROTOCOL_RESERVE: f64 = 0.1;
+/// Queued output that takes this long counts as a further load of 1, which distinguishes saturated threads.
+const FULL_BACKLOG_DURATION: Duration = Duration::from_millis(25);
+/// How long a thread outlasts the load that needed it.
+const THREAD_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// The time constant of the loads. It exceeds a flush interval, within which they vary.
 const SMOOTHING_DURATION: Duration = Duration::from_millis(60);
 /// The time constant of the load that the state machine is told, whose own samples last 250 ms.
 const MEAN_LOAD_DURATION: Duration = Duration::from_millis(150);
-/// A shard that is closer to its share than this keeps its sessions.
-const MIN_IMBALANCE: f64 = 0.08;
+/// The time constant of the loads by which sessions move. A move stops all threads, so it must not follow noise.
+const LASTING_LOAD_DURATION: Duration = Duration::from_millis(500);
+/// A move transfers at least this share of the mean load.
+const MIN_MOVED_RATIO: f64 = 0.07;
+/// It is urgent if its target has less than this share of its source's load.
+const MAX_URGENT_RATIO: f64 = 0.4;
 
-/// The busy times since the threads started.
+/// The totals since the threads started, and their present backlogs.
 #[derive(Clone, Default)]
-pub(super) struct BusyTimes {
-    /// The protocol thread's, without its shard's.
-    pub protocol: Duration,
-    pub shards: Vec<Duration>,
+pub(super) struct LoadSample {
+    /// The protocol thread's busy time that no worker could have taken.
+    pub serial_duration: Duration,
+    /// Its CPU time.
+    pub protocol_cpu_duration: Duration,
+    /// The part of the workers' busy times in which they waited for exclusive sections.
+    pub lock_wait: Duration,
+    pub workers: Vec<WorkerSample>,
+    /// Whether some of the planned moves have yet to happen.
+    pub is_moving: bool,
 }
 
-/// Sessions that make `fraction` of the load of shard `source` move to shard `target`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct WorkerSample {
+    pub busy_duration: Duration,
+    pub backlog_duration: Duration,
+}
+
+/// Sessions that make `fraction` of the load of worker `source` move to worker `target`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Move {
     pub source: usize,
     pub target: usize,
     pub fraction: f64,
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct WorkerLoad {
+    busy_load: f64,
+    backlog_load: f64,
+    /// The slow mean of their sum, with the planned moves.
+    lasting_load: f64,
 }
 
 #[derive(Default)]
 pub(super) struct Balancer {
-    pub max_worker_count: usize,
-    /// Shards 1 to `worker_count` are in use.
-    worker_count: usize,
+    min_thread_count: usize,
+    max_thread_count: usize,
+    /// With one thread, no worker is in use.
+    thread_count: usize,
     last_needed_at: Timestamp,
-    last_sample: (Timestamp, BusyTimes),
-    protocol_load: f64,
-    shard_loads: Vec<f64>,
-    /// The mean over `max_worker_count` workers, so it nears 1 only when none can be added.
+    last_sample: (Timestamp, LoadSample),
+    serial_load: f64,
+    protocol_cpu_load: f64,
+    lock_wait_load: f64,
+    workers: Vec<WorkerLoad>,
+    /// The mean over all further threads that may start, so it nears 1 only when none can be added.
     pub mean_worker_load: f64,
     placement_count: usize,
 }
 
 impl Balancer {
-    pub fn new(max_worker_count: usize) -> Self {
-        Self { max_worker_count, ..Self::default() }
+    pub fn new(thread_counts: RangeInclusive<usize>) -> Self {
+        let (min_thread_count, max_thread_count) = thread_counts.into_inner();
+        Self { min_thread_count, max_thread_count, thread_count: 1, ..Self::default() }
     }
 
-    /// Returns the shard of a new session.
-    pub fn select_shard(&mut self) -> usize {
+    pub fn get_thread_count(&self) -> usize {
+        self.thread_count
+    }
+
+    /// Follows a failure to start more than `thread_count` threads. The next sample may ask for them again.
+    pub fn limit_thread_count(&mut self, thread_count: usize) {
+        self.thread_count = self.thread_count.min(thread_count);
+    }
+
+    /// Returns the worker of a new session, if any is in use.
+    pub fn select_worker(&mut self) -> Option<usize> {
         self.placement_count = self.placement_count.wrapping_add(1);
-        self.placement_count.checked_rem(self.worker_count).map_or(0, |index| index + 1)
+        self.placement_count.checked_rem(self.thread_count - 1).map(|index| index + 1)
     }
 
-    /// Updates the loads, and returns the number of workers that must exist for [`Self::plan_move`].
-    pub fn add_sample(&mut self, now: Timestamp, times: BusyTimes) -> usize {
-        let (previous_time, previous) = std::mem::replace(&mut self.last_sample, (now, times));
-        let (interval, times) = (now.duration_since(previous_time), &self.last_sample.1);
+    /// Updates the loads and the number of threads. `sample` has at least worker 0.
+    pub fn add_sample(&mut self, now: Timestamp, sample: LoadSample) {
+        let (previous_time, previous) = std::mem::replace(&mut self.last_sample, (now, sample));
+        let (interval, sample) = (now.duration_since(previous_time), &self.last_sample.1);
         let compute_weight = |time_constant| 1.0 - (-interval.div_duration_f64(time_constant)).exp();
         let weight = compute_weight(SMOOTHING_DURATION);
-        let update_load = |load: &mut f64, busy_duration: Duration| {
-            // `min` also replaces the NaN of an empty interval, whose weight is 0.
-            *load += weight * (busy_duration.div_duration_f64(interval).min(1.0) - *load);
+        // `min` also replaces the NaN of an empty interval, whose weight is 0.
+        let update_load = |load: &mut f64, start: Duration, end: Duration, max_load: f64| {
+            let new_load = end.saturating_sub(start).div_duration_f64(interval).min(max_load);
+            *load += weight * (new_load - *load);
+            new_load
         };
-        update_load(&mut self.protocol_load, times.protocol.saturating_sub(previous.protocol));
-        self.shard_loads.resize(times.shards.len(), 0.0);
-        for (index, (load, time)) in self.shard_loads.iter_mut().zip(&times.shards).enumerate() {
-            update_load(load, time.saturating_sub(previous.shards.get(index).copied().unwrap_or_default()));
+        update_load(
+            &mut self.protocol_cpu_load,
+            previous.protocol_cpu_duration,
+            sample.protocol_cpu_duration,
+            1.0,
+        );
+        let lock_wait_load = update_load(
+            &mut self.lock_wait_load,
+            previous.lock_wait,
+            sample.lock_wait,
+            sample.workers.len() as f64,
+        );
+        let mut total_load =
+            update_load(&mut self.serial_load, previous.serial_duration, sample.serial_duration, 1.0);
+        self.workers.resize(sample.workers.len(), WorkerLoad::default());
+        for (index, (load, worker)) in self.workers.iter_mut().zip(&sample.workers).enumerate() {
+            let start = previous.workers.get(index).map_or(Duration::ZERO, |worker| worker.busy_duration);
+            total_load += update_load(&mut load.busy_load, start, worker.busy_duration, 1.0);
+            let backlog_load = worker.backlog_duration.div_duration_f64(FULL_BACKLOG_DURATION).min(1.0);
+            load.backlog_load += weight * (backlog_load - load.backlog_load);
+            if !sample.is_moving {
+                load.lasting_load += compute_weight(LASTING_LOAD_DURATION)
+                    * (load.busy_load + load.backlog_load - load.lasting_load);
+            }
         }
-        let mean_load = self.shard_loads[1..].iter().sum::<f64>() / self.max_worker_count.max(1) as f64;
+        let loads = self.workers[1..].iter().map(|load| load.busy_load);
+        let mean_load = loads.sum::<f64>() / (self.max_thread_count - 1).max(1) as f64;
         self.mean_worker_load += compute_weight(MEAN_LOAD_DURATION) * (mean_load - self.mean_worker_load);
-        let needed_count = self.count_needed_workers();
-        if needed_count >= self.worker_count || now >= self.last_needed_at + WORKER_HOLD_DURATION {
-            (self.worker_count, self.last_needed_at) = (needed_count, now);
+        let is_saturated = total_load - lock_wait_load >= SATURATED_LOAD * self.thread_count as f64;
+        let needed_count =
+            self.count_needed_threads(is_saturated).clamp(self.min_thread_count, self.max_thread_count);
+        if needed_count > self.thread_count {
+            self.workers.iter_mut().for_each(|load| load.lasting_load = load.busy_load + load.backlog_load);
         }
-        self.worker_count
+        if needed_count >= self.thread_count || now >= self.last_needed_at + THREAD_HOLD_DURATION {
+            (self.thread_count, self.last_needed_at) = (needed_count, now);
+        }
     }
 
-    fn count_needed_workers(&self) -> usize {
-        let socket_load: f64 = self.shard_loads.iter().sum();
-        let min_load = if self.worker_count == 0 { START_LOAD } else { STOP_LOAD };
-        if self.protocol_load + socket_load < min_load || socket_load < MIN_SOCKET_LOAD {
-            return 0;
-        }
-        ((socket_load / WORKER_LOAD).ceil() as usize).min(self.max_worker_count)
-    }
-
-    /// Returns the move that most reduces the imbalance. `session_counts` has an entry for each shard that exists.
-    pub fn plan_move(&mut self, session_counts: &[usize]) -> Option<Move> {
-        self.worker_count = self.worker_count.min(session_counts.len() - 1);
-        self.shard_loads.resize(session_counts.len(), 0.0);
-        let shares = self.compute_shares();
-        let get_excess = |index: &usize| self.shard_loads[*index] - shares[*index];
-        let compare_excess = |left: &usize, right: &usize| get_excess(left).total_cmp(&get_excess(right));
-        let is_used = |index: &usize| match *index {
-            0 => self.worker_count == 0 || shares[0] > 0.0,
-            _ => *index <= self.worker_count,
+    fn count_needed_threads(&self, is_saturated: bool) -> usize {
+        let worker_load = self.workers.iter().map(|load| load.busy_load).sum::<f64>();
+        // A further worker would only wait for the same sections.
+        let total_load = self.serial_load + worker_load - self.lock_wait_load;
+        let needs_workers = match self.thread_count {
+            1 => {
+                total_load >= START_LOAD
+                    && self.protocol_cpu_load >= START_CPU_LOAD
+                    && worker_load >= MIN_OUTPUT_LOAD
+            }
+            _ => total_load >= STOP_LOAD,
         };
-        let target = (0..shares.len()).filter(is_used).min_by(compare_excess)?;
-        let sources = (0..shares.len()).filter(|index| session_counts[*index] > 0);
-        let source = sources.clone().max_by(compare_excess)?;
-        let load = get_excess(&source).min(-get_excess(&target));
-        if load < MIN_IMBALANCE {
-            let source = sources.into_iter().find(|index| !is_used(index))?;
-            return Some(Move { source, target, fraction: 1.0 });
+        match self.thread_count {
+            _ if !needs_workers => 1,
+            count if is_saturated => (2 * count).max(SATURATED_THREAD_COUNT),
+            count if count == 1 || total_load > MAX_THREAD_LOAD * count as f64 => 2 * count,
+            count if total_load < MAX_HALVED_LOAD * (count / 2) as f64 => count.div_ceil(2).max(2),
+            count => count,
         }
-        Some(Move { source, target, fraction: load / self.shard_loads[source] })
     }
 
-    /// Records a move that has started, so that the smoothed loads do not cause it again.
-    pub fn handle_move(&mut self, Move { source, target, fraction }: Move) {
-        let load = self.shard_loads[source] * fraction;
-        self.shard_loads[source] -= load;
-        self.shard_loads[target] += load;
+    fn get_load(&self, index: usize) -> f64 {
+        self.workers[index].lasting_load + if index == 0 { self.serial_load + PROTOCOL_RESERVE } else { 0.0 }
     }
 
-    /// Returns the socket load that each shard should have.
-    fn compute_shares(&self) -> Vec<f64> {
-        let (socket_load, worker_count) = (self.shard_loads.iter().sum::<f64>(), self.worker_count as f64);
-        let equal_load = (self.protocol_load + socket_load) / (worker_count + 1.0);
-        let mut shares = vec![0.0; self.shard_loads.len()];
-        shares[0] =
-            (socket_load - MAX_WORKER_LOAD * worker_count).min(equal_load - self.protocol_load).max(0.0);
-        let worker_share = (socket_load - shares[0]) / worker_count;
-        shares[1..=self.worker_count].fill(worker_share);
-        shares
+    /// Returns whether worker 0 can take further sessions.
+    pub fn has_protocol_capacity(&self) -> bool {
+        self.get_load(0) < MAX_THREAD_LOAD - PROTOCOL_RESERVE
+    }
+
+    /// Returns the moves that reduce the imbalance, and counts them as done so that the smoothed loads do not cause them
+    /// again. It needs several threads, and `session_counts` for each worker that exists.
+    pub fn plan_moves(&mut self, session_counts: &[usize]) -> Vec<Move> {
+        self.workers.resize(session_counts.len(), WorkerLoad::default());
+        let total_load = (0..session_counts.len()).map(|index| self.get_load(index)).sum::<f64>();
+        let (mean_load, mut moves) = (total_load / self.thread_count as f64, Vec::new());
+        for source in (0..session_counts.len()).filter(|index| session_counts[*index] > 0) {
+            let is_unused = source >= self.thread_count;
+            if !is_unused && self.get_load(source) < MAX_THREAD_LOAD {
+                continue;
+            }
+            for _ in 0..self.thread_count {
+                let compare_loads =
+                    |left: &usize, right: &usize| self.get_load(*left).total_cmp(&self.get_load(*right));
+                let target = (0..self.thread_count).min_by(compare_loads).expect("there is a thread");
+                let [source_load, target_load] = [source, target].map(|index| self.get_load(index));
+                let movable_load = self.workers[source].lasting_load;
+                let load = (source_load - mean_load).min(mean_load - target_load).min(movable_load);
+                let fraction = match is_unused {
+                    true => 1.0,
+                    false if load >= MIN_MOVED_RATIO * mean_load => load / movable_load,
+                    false => break,
+                };
+                self.workers[target].lasting_load += movable_load * fraction;
+                self.workers[source].lasting_load -= movable_load * fraction;
+                let is_urgent = !is_unused && target_load < MAX_URGENT_RATIO * source_load;
+                moves.push(Move { source, target, fraction, is_urgent });
+                if fraction >= 1.0 {
+                    break;
+                }
+            }
+        }
+        moves
     }
 }
 
@@ -152,41 +244,51 @@ mod tests {
     struct Model {
         balancer: Balancer,
         now: Timestamp,
-        times: BusyTimes,
+        sample: LoadSample,
+        /// Those of the core count as worker 0's.
         session_counts: Vec<usize>,
+        /// The share of its busy time in which the protocol thread has a processor core.
+        run_ratio: f64,
     }
 
     impl Model {
-        fn new(max_worker_count: usize) -> Self {
-            let (now, times) = Default::default();
-            Self {
-                balancer: Balancer::new(max_worker_count),
-                now,
-                times,
-                session_counts: vec![SESSION_COUNT],
-            }
+        fn new(max_thread_count: usize) -> Self {
+            let (balancer, (now, sample)) = (Balancer::new(1..=max_thread_count), Default::default());
+            Self { balancer, now, sample, session_counts: vec![SESSION_COUNT], run_ratio: 1.0 }
         }
 
         /// Returns the number of sessions that moved.
-        fn run_load(&mut self, duration_ms: u128, protocol_load: f64, socket_load: f64) -> usize {
+        fn run_load(&mut self, duration_ms: u128, serial_load: f64, session_load: f64) -> usize {
             let mut moved_count = 0;
             for _ in 0..duration_ms / SAMPLE_INTERVAL.as_millis() {
                 self.now = self.now + SAMPLE_INTERVAL;
-                self.times.shards.resize(self.session_counts.len(), Duration::ZERO);
+                self.sample.workers.resize(self.session_counts.len(), WorkerSample::default());
                 for (index, count) in self.session_counts.iter().enumerate() {
-                    let load = socket_load * *count as f64 / SESSION_COUNT as f64;
-                    let other_load = if index == 0 { protocol_load } else { 0.0 };
-                    let scale = 1.0 / (load + other_load).max(1.0);
-                    self.times.shards[index] += SAMPLE_INTERVAL.mul_f64(load * scale);
-                    self.times.protocol += SAMPLE_INTERVAL.mul_f64(other_load * scale);
+                    let load = session_load * *count as f64 / SESSION_COUNT as f64;
+                    let other_load = if index == 0 { serial_load } else { 0.0 };
+                    let interval = SAMPLE_INTERVAL.div_f64((load + other_load).max(1.0));
+                    let worker = &mut self.sample.workers[index];
+                    worker.busy_duration += interval.mul_f64(load);
+                    worker.backlog_duration =
+                        Duration::from_micros(if load + other_load > 1.0 { 30 * *count as u64 } else { 0 });
+                    self.sample.serial_duration += interval.mul_f64(other_load);
+                    if index == 0 {
+                        self.sample.protocol_cpu_duration +=
+                            interval.mul_f64((load + other_load) * self.run_ratio);
+                    }
                 }
-                let shard_count = self.balancer.add_sample(self.now, self.times.clone()) + 1;
-                self.session_counts.resize(shard_count.max(self.session_counts.len()), 0);
-                if let Some(plan) = self.balancer.plan_move(&self.session_counts) {
-                    let count = (self.session_counts[plan.source] as f64 * plan.fraction).round() as usize;
-                    self.session_counts[plan.source] -= count;
-                    self.session_counts[plan.target] += count;
-                    self.balancer.handle_move(plan);
+                self.balancer.add_sample(self.now, self.sample.clone());
+                let thread_count = self.balancer.get_thread_count();
+                self.session_counts.resize(thread_count.max(self.session_counts.len()), 0);
+                if thread_count == 1 {
+                    self.session_counts.fill(0);
+                    self.session_counts[0] = SESSION_COUNT;
+                    continue;
+                }
+                for Move { source, target, fraction, .. } in self.balancer.plan_moves(&self.session_counts) {
+                    let count = (self.session_counts[source] as f64 * fraction).round() as usize;
+                    self.session_counts[source] -= count;
+                    self.session_counts[target] += count;
                     moved_count += count;
                 }
             }
@@ -195,46 +297,54 @@ mod tests {
     }
 
     #[test]
-    fn light_load_and_a_single_thread_start_no_worker() {
-        for (max_worker_count, protocol_load, socket_load) in [(7, 0.2, 0.35), (7, 0.9, 0.05), (0, 0.5, 3.0)]
-        {
-            let mut model = Model::new(max_worker_count);
-            model.run_load(10_000, protocol_load, socket_load);
+    fn light_load_a_single_thread_and_a_wait_for_a_core_start_no_worker() {
+        let cases = [(8, 0.2, 0.35, 1.0), (8, 0.9, 0.05, 1.0), (1, 0.5, 3.0, 1.0), (8, 0.3, 0.6, 0.5)];
+        for (max_thread_count, serial_load, session_load, run_ratio) in cases {
+            let mut model = Model { run_ratio, ..Model::new(max_thread_count) };
+            model.run_load(10_000, serial_load, session_load);
             assert_eq!(model.session_counts, [SESSION_COUNT]);
         }
     }
 
     #[test]
-    fn workers_take_every_socket_under_load_and_return_them_after_it() {
-        for (socket_load, expected_worker_count) in [(0.3, 1), (1.0, 2), (4.0, 7)] {
-            let mut model = Model::new(7);
+    fn threads_share_a_load_and_stop_after_it() {
+        for (session_load, expected_thread_count) in [(0.3, 2), (1.0, 4), (4.0, 8)] {
+            let mut model = Model::new(8);
 
-            model.run_load(1_000, 0.4, socket_load);
+            model.run_load(6_000, 0.4, session_load);
 
             let counts = &model.session_counts;
-            assert_eq!((counts[0], counts.len() - 1), (0, expected_worker_count), "{counts:?}");
-            assert!(counts.iter().all(|count| socket_load * *count as f64 <= 700.0), "{counts:?}");
-            assert_eq!(model.run_load(10_000, 0.4, socket_load), 0);
+            assert_eq!(model.balancer.get_thread_count(), expected_thread_count, "{counts:?}");
+            assert!(counts[expected_thread_count..].iter().all(|count| *count == 0), "{counts:?}");
+            assert!(counts.iter().all(|count| session_load * *count as f64 <= 700.0), "{counts:?}");
+            assert_eq!(model.run_load(10_000, 0.4, session_load), 0);
             model.run_load(3_000, 0.1, 0.1);
-            assert_eq!(model.session_counts[0], SESSION_COUNT);
+            assert_eq!(model.balancer.get_thread_count(), 1);
         }
     }
 
     #[test]
-    fn mean_worker_load_nears_one_only_when_no_worker_can_be_added() {
-        for (max_worker_count, expected) in [(0, 0.0), (2, 1.0), (10, 0.4)] {
-            let mut model = Model::new(max_worker_count);
-            model.run_load(3_000, 0.1, 4.0);
+    fn mean_worker_load_nears_one_only_when_no_thread_can_be_added() {
+        for (max_thread_count, expected) in [(1, 0.0), (3, 1.0), (11, 0.36)] {
+            let mut model = Model::new(max_thread_count);
+            model.run_load(4_000, 0.1, 4.0);
             let load = model.balancer.mean_worker_load;
-            assert!((load - expected).abs() < 0.05, "{max_worker_count} workers: {load}");
+            assert!((load - expected).abs() < 0.05, "{max_thread_count} threads: {load}");
         }
     }
 
     #[test]
-    fn protocol_thread_shares_the_sockets_when_it_has_less_work_than_the_workers() {
-        let mut model = Model::new(1);
+    fn protocol_thread_shares_the_sessions_when_it_has_less_work_than_the_workers() {
+        let mut model = Model::new(2);
         model.run_load(1_000, 0.3, 1.5);
         assert!(model.session_counts[0].abs_diff(400) < 60, "{:?}", model.session_counts);
         assert_eq!(model.run_load(10_000, 0.3, 1.5), 0);
+    }
+
+    #[test]
+    fn saturated_threads_are_balanced_by_their_backlogs() {
+        let mut model = Model { session_counts: vec![150, 550, 150, 150], ..Model::new(4) };
+        model.run_load(2_000, 0.0, 8.0);
+        assert!(model.session_counts.iter().all(|count| *count < 350), "{:?}", model.session_counts);
     }
 }

@@ -1,54 +1,42 @@
-//! The main thread's handle of the protocol thread.
+//! The main thread's handle of the threads that serve sessions.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use crossbeam_queue::SegQueue;
-use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use trackmesh_proto::{CloseCode, CloseReason, Endpoint, RelayCore, RelayId, SessionOptions, Timestamp};
-use trackmesh_transport::{Connection, read_clock};
+use trackmesh_proto::status::Metrics;
+use trackmesh_proto::{CloseReason, RelayCore, RelayId, SessionOptions, Timestamp};
+use trackmesh_transport::Connection;
 
 use super::OpenSession;
-use super::poller::Notifier;
+use super::open_requests::OpenRequest;
 use super::protocol_thread::ProtocolThread;
-use super::scheduler::{Scheduler, is_relay_link};
-use super::shard::Shard;
+use super::relay_state::{RelayState, SharedState};
 
-/// Far more than one protocol thread can keep busy.
-const MAX_WORKERS: usize = 256;
-/// Bounds the share of a round that new sessions take from running ones.
-const OPENS_PER_ROUND: usize = 16;
-
-type OpenRequest = (Connection, Vec<u8>, SessionOptions, oneshot::Sender<OpenSession>);
+/// Far more than one core can keep busy.
+const MAX_THREAD_COUNT: usize = 128;
 
 /// A [`RelayCore`] and the threads that drive it.
-pub(crate) struct IoDriver {
-    /// An eventually fair mutex, because a busy protocol thread releases it only for an instant.
-    scheduler: Mutex<Scheduler>,
-    /// They do not take the lock, which would admit only one session for each round of a busy thread.
-    /// The first queue is for links between relays.
-    open_requests: [SegQueue<OpenRequest>; 2],
-    notifier: Arc<Notifier>,
-}
+pub(crate) struct IoDriver(Arc<SharedState>);
 
 impl IoDriver {
-    /// Ids that two live relays share are sent to `id_conflicts`.
+    /// `thread_counts` bounds the threads that serve sessions. Ids that two live relays share are sent to `id_conflicts`.
     pub fn new(
         core: RelayCore,
-        max_threads: usize,
+        thread_counts: RangeInclusive<usize>,
         id_conflicts: mpsc::Sender<RelayId>,
     ) -> io::Result<Arc<Self>> {
-        let thread = ProtocolThread::new(Shard::new()?, (max_threads - 1).min(MAX_WORKERS));
-        let driver = Arc::new(Self {
-            scheduler: Mutex::new(Scheduler::new(core, id_conflicts)),
-            open_requests: Default::default(),
-            notifier: thread.shard.poller.notifier.clone(),
-        });
-        let thread_driver = driver.clone();
-        thread::Builder::new().name("trackmesh-proto".into()).spawn(move || thread_driver.run(thread))?;
+        let [min_count, max_count] =
+            [thread_counts.start(), thread_counts.end()].map(|count| MAX_THREAD_COUNT.min(*count));
+        let mut thread = ProtocolThread::new(core, min_count..=max_count, id_conflicts)?;
+        let driver = Arc::new(Self(thread.shared.clone()));
+        let run_steps = move || loop {
+            thread.run_step(Duration::MAX);
+        };
+        thread::Builder::new().name("trackmesh-proto".into()).spawn(run_steps)?;
         Ok(driver)
     }
 
@@ -60,48 +48,46 @@ impl IoDriver {
         options: SessionOptions,
     ) -> OpenSession {
         let (sender, receiver) = oneshot::channel();
-        self.open_requests[usize::from(!is_relay_link(&options))].push((connection, input, options, sender));
-        self.notifier.notify();
+        self.0.open_requests.push(OpenRequest { connection, input, options, sender });
+        self.0.request_section(false);
         receiver.await.expect("the protocol thread answers every request")
     }
 
-    /// Calls `read` with the lock held, which stops the data path.
+    /// Calls `read` in an exclusive section, which stops the data path.
     pub fn read_core<T>(&self, read: impl FnOnce(&RelayCore, Timestamp) -> T) -> T {
-        read(&self.scheduler.lock().core, read_clock())
+        self.run_section(|state, now| read(&state.core, now))
     }
 
-    /// Calls `update` with the lock held, then has the protocol thread process its effects.
+    /// Calls `update` in an exclusive section, then has the threads process its effects.
     pub fn update_core(&self, update: impl FnOnce(&mut RelayCore, Timestamp)) {
-        update(&mut self.scheduler.lock().core, read_clock());
-        self.notifier.notify();
+        self.run_section(|state, now| update(&mut state.core, now));
+    }
+
+    /// Returns the core's metrics, and those of the threads.
+    pub fn read_metrics(&self) -> Metrics {
+        let SharedState { lock, section_duration, .. } = &*self.0;
+        self.run_section(|state, _| {
+            let mut metrics = state.core.get_metrics();
+            let durations = [
+                ("exclusive_section_microseconds", section_duration),
+                ("exclusive_lock_wait_microseconds", &lock.exclusive_wait),
+                ("shared_lock_wait_microseconds", &lock.shared_wait),
+            ];
+            metrics
+                .counters
+                .extend(durations.map(|(name, counter)| (name, counter.get().as_micros() as u64)));
+            metrics.counters.insert("sessions_moved_between_threads", state.move_count);
+            let workers = state.shards.iter().skip(1).filter(|shard| shard.session_count > 0);
+            metrics.gauges.insert("workers", workers.count() as u64);
+            metrics
+        })
     }
 
     pub fn close_all_sessions(&self, reason: &CloseReason) {
-        self.scheduler.lock().close_all_sessions(read_clock(), reason);
-        self.notifier.notify();
+        self.run_section(|state, now| state.close_all_sessions(now, reason));
     }
 
-    fn run(&self, mut thread: ProtocolThread) {
-        loop {
-            let mut scheduler = self.scheduler.lock();
-            let requests = std::iter::from_fn(|| self.open_requests.iter().find_map(SegQueue::pop));
-            for request in requests.take(OPENS_PER_ROUND) {
-                open_session(&mut scheduler, request, thread.balancer.select_shard());
-            }
-            let timeout = thread.run_round(&mut scheduler);
-            drop(scheduler);
-            let has_requests = !self.open_requests.iter().all(SegQueue::is_empty);
-            thread.poll_sockets(if has_requests { Duration::ZERO } else { timeout });
-        }
-    }
-}
-
-fn open_session(scheduler: &mut Scheduler, (connection, input, options, sender): OpenRequest, shard: usize) {
-    let now = read_clock();
-    let session = scheduler.open_session(now, connection, options, shard);
-    scheduler.handle_input(now, session.id, &input);
-    if let Err(session) = sender.send(session) {
-        let reason = CloseReason::new(CloseCode::Shutdown, "the relay has abandoned the handshake");
-        scheduler.core.close_session(now, session.id, reason);
+    fn run_section<T>(&self, run: impl FnOnce(&mut RelayState, Timestamp) -> T) -> T {
+        self.0.run_section(self.0.lock.lock_exclusive(), run)
     }
 }

@@ -1,20 +1,23 @@
 //! The data path: threads that move bytes between sockets and the protocol state machine.
 //!
-//! Each socket belongs to one [`shard::Shard`], and each shard to one thread. The protocol thread has the only shard
-//! until its load pays for workers (`journal/threads.md`).
+//! Each session belongs to one [`shard::Shard`], whose thread reads its input, runs it and writes its output. The core
+//! has the only shard until the load pays for workers (`journal/worker-threads.md`).
 
 mod balancer;
-mod channel;
 mod driver;
+mod lock;
+mod message_batch;
+mod open_requests;
 mod poller;
 mod protocol_thread;
-mod scheduler;
+mod relay_state;
 mod session_cost;
 mod shard;
 #[cfg(test)]
 mod tests;
 mod turn_queue;
 mod worker;
+mod worker_pool;
 
 pub(crate) use driver::IoDriver;
 use tokio::sync::{oneshot, watch};

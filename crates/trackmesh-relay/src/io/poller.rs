@@ -4,12 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use mio::{Events, Poll, Registry, Token, Waker};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 const MAX_EVENTS: usize = 1024;
+const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 
 const RUNNING: u8 = 0;
 const SLEEPING: u8 = 1;
@@ -22,6 +23,10 @@ pub(super) struct Notifier {
 }
 
 impl Notifier {
+    pub fn is_sleeping(&self) -> bool {
+        self.state.load(SeqCst) == SLEEPING
+    }
+
     /// Ends the thread's current or next [`Poller::poll_events`], after which it sees all earlier writes.
     pub fn notify(&self) {
         if self.state.swap(NOTIFIED, SeqCst) == SLEEPING {
@@ -34,8 +39,6 @@ pub(super) struct Poller {
     poll: Poll,
     events: Events,
     pub notifier: Arc<Notifier>,
-    /// The total time in polls that were allowed to block.
-    pub idle_duration: Duration,
 }
 
 impl Poller {
@@ -43,7 +46,7 @@ impl Poller {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
         let notifier = Arc::new(Notifier { state: AtomicU8::new(RUNNING), waker });
-        Ok(Self { poll, events: Events::with_capacity(MAX_EVENTS), notifier, idle_duration: Duration::ZERO })
+        Ok(Self { poll, events: Events::with_capacity(MAX_EVENTS), notifier })
     }
 
     pub fn get_registry(&self) -> &Registry {
@@ -51,19 +54,14 @@ impl Poller {
     }
 
     /// Waits for a socket event or a notification, for at most `timeout`.
-    pub fn poll_events(&mut self, mut timeout: Option<Duration>) -> &Events {
-        let may_sleep =
-            timeout != Some(Duration::ZERO) && self.notifier.state.swap(SLEEPING, SeqCst) != NOTIFIED;
-        let sleep_start = may_sleep.then(Instant::now);
-        if !may_sleep {
-            timeout = Some(Duration::ZERO);
-        }
+    pub fn poll_events(&mut self, timeout: Duration) -> &Events {
+        let may_sleep = !timeout.is_zero() && self.notifier.state.swap(SLEEPING, SeqCst) != NOTIFIED;
+        let mut timeout = Some(if may_sleep { timeout.min(MAX_TIMEOUT) } else { Duration::ZERO });
         while let Err(error) = self.poll.poll(&mut self.events, timeout) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");
             timeout = Some(Duration::ZERO);
         }
         self.notifier.state.swap(RUNNING, SeqCst);
-        self.idle_duration += sleep_start.map_or(Duration::ZERO, |start| start.elapsed());
         &self.events
     }
 }

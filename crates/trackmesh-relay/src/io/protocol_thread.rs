@@ -1,225 +1,175 @@
-//! The loop of the thread that runs the state machine, whose memory therefore stays in one core's cache.
+//! The thread that runs the core, whose memory therefore stays in one CPU cache.
 //!
-//! A round is bounded input, the timers, and bounded output. The thread serves shard 0 itself, which has every
-//! socket at light load and none under heavy load.
+//! At light load the core owns every session. Under heavy load it has none, and commits what the workers have received
+//! in an exclusive section every few milliseconds. Between those, the thread runs worker 0.
 
+use std::io;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use trackmesh_proto::{Endpoint, Timestamp};
-use trackmesh_service::log_limited;
-use trackmesh_transport::{get_current_core, read_clock, report_cpu_shortage};
+use tokio::sync::mpsc;
+use trackmesh_proto::{Endpoint, RelayCore, RelayId, Timestamp};
+use trackmesh_transport::{read_clock, sample_cpu};
 
-use super::balancer::{Balancer, BusyTimes, Move};
-use super::channel::MessageBatch;
-use super::scheduler::{Scheduler, ShardState};
-use super::shard::{Command, Event, Shard};
-use super::worker::Worker;
+use super::poller::Poller;
+use super::relay_state::SharedState;
+use super::shard::{CORE_SHARD, Shard};
+use super::worker_pool::WorkerPool;
 
-/// With both saturated, input and output each get about this time in a round.
-const MAX_PHASE_DURATION: Duration = Duration::from_millis(1);
-/// Far less than the large writes of a round, so that a relay does not read more video than it can forward.
-const INPUT_BYTES_PER_ROUND: usize = 256 * 1024;
-/// This many small writes take about as long as decoding [`INPUT_BYTES_PER_ROUND`] of small frames.
-const BATCHES_PER_ROUND: usize = 64;
-/// How often the loads are sampled, while the thread is awake anyway.
-const BARRIER_INTERVAL: Duration = Duration::from_millis(25);
-/// Timers wait for a barrier that is this late, so that a stalled thread does not blame the peers whose input it has
-/// not read (L2).
-const MAX_BARRIER_AGE: Duration = Duration::from_millis(100);
+/// Each section stops the workers and then wakes them, and the wait for it delays each record. The interval grows by the
+/// first value with each thread, and with the wait for the lock.
+const MIN_SECTION_INTERVAL: Duration = Duration::from_micros(500);
+const MAX_SECTION_INTERVAL: Duration = Duration::from_millis(4);
+const INTERVAL_PER_WAIT: u32 = 40;
+const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(200);
+/// While the cache evicts unsent records, busy workers get this many times a section's duration before the next
+/// (`journal/cache-collapse.md`).
+const FAVOURED_OUTPUT_RATIO: u32 = 6;
+/// The timeout of a poll is rounded up to this.
+const POLL_RESOLUTION: Duration = Duration::from_millis(1);
 
 pub(super) struct ProtocolThread {
-    pub shard: Shard,
-    /// The time in the calls of `shard`.
-    shard_duration: Duration,
-    /// Worker `n` serves shard `n + 1`.
-    workers: Vec<Worker>,
-    pub balancer: Balancer,
-    /// When every shard had last read its sockets.
-    barrier_passed_at: Timestamp,
-    is_barrier_pending: bool,
-    /// The shards at which each phase continues.
-    next_input_shard: usize,
-    next_output_shard: usize,
-    is_longest_queue_next: bool,
+    pub shared: Arc<SharedState>,
+    poller: Poller,
+    shard: Shard,
+    pub pool: WorkerPool,
+    timeout: Duration,
+    schedule: SectionSchedule,
+}
+
+#[derive(Default)]
+struct SectionSchedule {
+    /// The earliest time of the next section, without and with a backlog.
+    next_at: Timestamp,
+    next_urgent_at: Timestamp,
+    last_ended_at: Timestamp,
+    /// Since when the lock has been unavailable.
+    blocked_at: Option<Timestamp>,
+    mean_wait: Duration,
 }
 
 impl ProtocolThread {
-    pub fn new(shard: Shard, max_worker_count: usize) -> Self {
-        Self {
+    pub fn new(
+        core: RelayCore,
+        thread_counts: RangeInclusive<usize>,
+        id_conflicts: mpsc::Sender<RelayId>,
+    ) -> io::Result<Self> {
+        let poller = Poller::new()?;
+        let shard = Shard::new(CORE_SHARD, &poller)?;
+        let shared = Arc::new(SharedState::new(core, &shard.handle, id_conflicts));
+        let pool = WorkerPool::new(shard.handle.clone(), thread_counts);
+        Ok(Self {
+            shared,
+            poller,
             shard,
-            shard_duration: Duration::ZERO,
-            workers: Vec::new(),
-            balancer: Balancer::new(max_worker_count),
-            barrier_passed_at: Timestamp::ZERO,
-            is_barrier_pending: false,
-            next_input_shard: 0,
-            next_output_shard: 0,
-            is_longest_queue_next: false,
-        }
+            pool,
+            timeout: Duration::ZERO,
+            schedule: SectionSchedule::default(),
+        })
     }
 
-    /// Waits for at most `timeout`, which [`Self::run_round`] has returned.
-    pub fn poll_sockets(&mut self, timeout: Duration) {
-        if !(timeout.is_zero() && self.shard.is_empty()) {
-            self.shard.poll_sockets(Some(timeout));
+    /// Waits for work, for at most `max_timeout`, and does some of it.
+    pub fn run_step(&mut self, max_timeout: Duration) {
+        for event in self.poller.poll_events(self.timeout.min(max_timeout)) {
+            self.shard.handle_event(event);
+            self.pool.local_worker.iter_mut().for_each(|worker| worker.shard.handle_event(event));
         }
-    }
-
-    /// Returns how long the thread may sleep, unless it is notified.
-    pub fn run_round(&mut self, scheduler: &mut Scheduler) -> Duration {
-        let now = read_clock();
-        report_cpu_shortage(&mut scheduler.core, now, self.balancer.mean_worker_load as f32);
-        let favours_output = scheduler.core.is_evicting_unsent_records();
-        scheduler.shards.iter_mut().for_each(|shard| shard.favours_output = favours_output);
-        self.start_barrier(scheduler, now);
-        self.send_commands(scheduler, 0);
-        self.process_input(scheduler);
-        let now = read_clock();
-        self.finish_barrier(scheduler, now);
-        let may_run_timers = now < self.barrier_passed_at + MAX_BARRIER_AGE;
-        if may_run_timers && scheduler.core.poll_timeout() <= now {
-            scheduler.core.handle_timeout(now);
-        }
-        scheduler.collect_core_events(now);
-        self.write_output(scheduler);
-
-        let has_input = self.shard.has_turns() || self.workers.iter().any(|worker| !worker.events.is_empty());
-        let has_output =
-            !scheduler.shards[0].commands.is_empty() || scheduler.shards.iter().any(ShardState::has_output);
-        match (has_input || has_output || scheduler.has_paused_sessions(), may_run_timers) {
-            (true, _) => Duration::ZERO,
-            (false, true) => scheduler.core.poll_timeout().duration_since(read_clock()),
-            (false, false) => BARRIER_INTERVAL,
-        }
-    }
-
-    /// Takes one batch of events from each shard in turn.
-    fn process_input(&mut self, scheduler: &mut Scheduler) {
-        let (deadline, mut byte_count, mut idle_count) = (read_clock() + MAX_PHASE_DURATION, 0, 0);
-        scheduler.decode_paused_session(read_clock());
-        while idle_count < scheduler.shards.len() {
-            let index = self.next_input_shard;
-            self.next_input_shard = (index + 1) % scheduler.shards.len();
-            let batch_bytes = match index {
-                0 => self.shard.has_turns().then(|| self.run_shard(scheduler, |shard, _| shard.run_turns())),
-                _ => self.workers[index - 1]
-                    .events
-                    .receive_batch(|events| handle_events(scheduler, index, events)),
-            };
-            idle_count = if batch_bytes.is_some() { 0 } else { idle_count + 1 };
-            byte_count += batch_bytes.unwrap_or(0);
-            if batch_bytes.is_some() && (byte_count >= INPUT_BYTES_PER_ROUND || read_clock() >= deadline) {
-                break;
-            }
-        }
-    }
-
-    fn write_output(&mut self, scheduler: &mut Scheduler) {
-        let (mut now, mut batch_count) = (read_clock(), 0);
-        let deadline = now + MAX_PHASE_DURATION;
-        while batch_count < BATCHES_PER_ROUND
-            && now < deadline
-            && let Some(index) = self.select_output_shard(&scheduler.shards)
-        {
-            while now < deadline && scheduler.write_batch(now, index) {
-                (now, batch_count) = (read_clock(), batch_count + 1);
-            }
-            if !scheduler.shards[index].commands.is_empty() {
-                self.send_commands(scheduler, index);
-                now = read_clock();
-            }
-        }
-        (0..scheduler.shards.len()).for_each(|index| self.send_commands(scheduler, index));
-    }
-
-    /// Alternates between the shards in turn, which bounds the wait of a priority, and the one with the longest queue.
-    /// Equal turns would give the shards equal loads while this thread is the limit, whatever their sessions need.
-    fn select_output_shard(&mut self, shards: &[ShardState]) -> Option<usize> {
-        let start = self.next_output_shard;
-        let indexes = (0..shards.len()).map(|offset| (start + offset) % shards.len());
-        let mut indexes = indexes.filter(|index| shards[*index].has_output());
-        let index = match self.is_longest_queue_next {
-            true => indexes.max_by_key(|index| shards[*index].count_queued_sessions())?,
-            false => indexes.next().inspect(|index| self.next_output_shard = index + 1)?,
-        };
-        self.is_longest_queue_next ^= true;
-        Some(index)
-    }
-
-    fn send_commands(&mut self, scheduler: &mut Scheduler, index: usize) {
-        match index {
-            0 if scheduler.shards[0].commands.is_empty() => {}
-            0 => _ = self.run_shard(scheduler, Shard::execute_commands),
-            _ => self.workers[index - 1].commands.try_send(&mut scheduler.shards[index].commands),
-        }
-    }
-
-    /// Calls `run` with shard 0 and its commands, and handles the events. Returns their input bytes.
-    fn run_shard(
-        &mut self,
-        scheduler: &mut Scheduler,
-        run: impl FnOnce(&mut Shard, &mut MessageBatch<Command>),
-    ) -> usize {
         let start = read_clock();
-        run(&mut self.shard, &mut scheduler.shards[0].commands);
-        self.shard_duration += read_clock().duration_since(start);
-        handle_events(scheduler, 0, &mut self.shard.events)
+        self.shard.read_input(start);
+        let now = read_clock();
+        if now >= self.get_section_time() {
+            self.try_run_section(now);
+        }
+        self.shard.move_sessions(&self.shared);
+        let now = read_clock();
+        self.shard.handle.busy_duration.add(now.duration_since(start));
+        self.pool.balance_load(now, &self.shared, &self.poller, self.shard.output_duration);
+        let worker_timeout = self.pool.local_worker.as_mut().map(|worker| worker.run_step(now, &self.shared));
+        let deadline = self.get_section_time().min(self.shard.get_move_time(&self.shared));
+        let timeout = deadline.duration_since(read_clock());
+        let is_urgent = self.has_backlog() && self.schedule.blocked_at.is_none() && timeout < POLL_RESOLUTION;
+        self.timeout = match is_urgent || self.shard.has_transfers() {
+            true => Duration::ZERO,
+            false => timeout.min(worker_timeout.unwrap_or(timeout)),
+        };
     }
 
-    fn start_barrier(&mut self, scheduler: &mut Scheduler, now: Timestamp) {
-        if self.is_barrier_pending || now < self.barrier_passed_at + BARRIER_INTERVAL {
-            return;
+    /// Returns whether a later section would do no more work than one now.
+    fn has_backlog(&self) -> bool {
+        self.shard.has_backlog()
+            || self.shared.has_paused_input.load(SeqCst)
+            || self.shared.get_core_deadline() <= self.schedule.last_ended_at
+    }
+
+    /// Returns when the next section is due, unless there is new work by then.
+    fn get_section_time(&self) -> Timestamp {
+        if self.has_backlog() {
+            let is_free = self.pool.is_idle() && self.schedule.blocked_at.is_none();
+            return if is_free { Timestamp::ZERO } else { self.schedule.next_urgent_at };
         }
-        self.is_barrier_pending = true;
-        for (index, shard) in scheduler.shards.iter_mut().enumerate() {
-            if index == 0 || shard.session_count > 0 {
-                shard.is_barrier_pending = true;
-                shard.commands.push(Command::Barrier);
-                if index > 0
-                    && let Some(core) = get_current_core()
-                {
-                    shard.commands.push(Command::LeaveCore(core));
-                }
+        let has_work = self.shard.has_endpoint_work()
+            || self.shared.has_core_work.load(SeqCst)
+            || !self.shared.open_requests.is_empty();
+        self.schedule.next_at.max(if has_work { Timestamp::ZERO } else { self.shared.get_core_deadline() })
+    }
+
+    fn try_run_section(&mut self, now: Timestamp) {
+        let (shared, cpu) = (&*self.shared, sample_cpu(now).with_worker_load(self.pool.get_mean_load()));
+        let state = if self.pool.is_active() {
+            let due_at = *self.schedule.blocked_at.get_or_insert(now);
+            shared.lock.try_lock_exclusive(due_at, self.pool.has_stalled_worker(now))
+        } else {
+            Some(shared.lock.lock_exclusive())
+        };
+        let start = read_clock();
+        let Some(state) = state else {
+            return self.schedule.handle_failure(now, start);
+        };
+        shared.has_core_work.store(false, SeqCst);
+        shared.has_paused_input.store(false, SeqCst);
+        let favours_output = shared.run_section(state, |state, now| {
+            cpu.report(&mut state.core, now);
+            state.writable_sessions.drain(..).for_each(|id| self.shard.mark_writable(id));
+            shared.open_requests.open_sessions(now, state, || self.pool.select_shard());
+            self.shard.run_endpoint(&mut state.core, |_| false);
+            self.pool.count_sessions(state);
+            shared.replace_core_deadline(state.core.poll_timeout());
+            state.core.is_evicting_unsent_records()
+        });
+        let end = read_clock();
+        match self.pool.is_active() {
+            true => {
+                self.schedule.handle_section(now, start..end, self.pool.get_thread_count(), favours_output)
             }
+            false => self.schedule = SectionSchedule { last_ended_at: end, ..SectionSchedule::default() },
         }
-    }
-
-    /// If every shard has passed the barrier, starts workers and moves sessions by the loads that they reported.
-    fn finish_barrier(&mut self, scheduler: &mut Scheduler, now: Timestamp) {
-        if !self.is_barrier_pending || scheduler.shards.iter().any(|shard| shard.is_barrier_pending) {
-            return;
-        }
-        (self.is_barrier_pending, self.barrier_passed_at) = (false, now);
-        let mut shards = Vec::from_iter(scheduler.shards.iter().map(|shard| shard.busy_duration));
-        let protocol =
-            std::mem::replace(&mut shards[0], self.shard_duration).saturating_sub(self.shard_duration);
-        let worker_count = self.balancer.add_sample(now, BusyTimes { protocol, shards });
-        self.spawn_workers(scheduler, worker_count);
-        let session_counts = Vec::from_iter(scheduler.shards.iter().map(|shard| shard.session_count));
-        if let Some(plan) = self.balancer.plan_move(&session_counts) {
-            self.balancer.handle_move(Move { fraction: scheduler.move_sessions(now, plan), ..plan });
-        }
-    }
-
-    pub fn spawn_workers(&mut self, scheduler: &mut Scheduler, worker_count: usize) {
-        while self.workers.len() < worker_count {
-            match Worker::spawn(&self.shard.poller.notifier) {
-                Ok(worker) => self.workers.push(worker),
-                Err(error) => return log_limited!(warn, 1, %error, "cannot start an I/O thread"),
-            }
-            scheduler.shards.push(ShardState::default());
-        }
+        self.shard.write_output(false);
     }
 }
 
-/// Returns the bytes of input.
-fn handle_events(scheduler: &mut Scheduler, shard: usize, events: &mut MessageBatch<Event>) -> usize {
-    let (byte_count, mut now) = (events.payloads.len(), read_clock());
-    events.drain(|event, payload| {
-        scheduler.handle_event(now, shard, event, payload);
-        if !payload.is_empty() {
-            now = read_clock();
-        }
-    });
-    byte_count
+impl SectionSchedule {
+    /// The workers that have yielded get as long as the request has taken.
+    fn handle_failure(&mut self, requested_at: Timestamp, now: Timestamp) {
+        self.next_urgent_at = now + now.duration_since(requested_at).max(MIN_RETRY_INTERVAL);
+        self.next_at = self.next_urgent_at;
+    }
+
+    fn handle_section(
+        &mut self,
+        requested_at: Timestamp,
+        section: Range<Timestamp>,
+        thread_count: usize,
+        favours_output: bool,
+    ) {
+        let Range { start, end } = section;
+        self.mean_wait =
+            (self.mean_wait * 7 + start.duration_since(requested_at).min(MAX_SECTION_INTERVAL)) / 8;
+        let ratio = if favours_output { FAVOURED_OUTPUT_RATIO } else { 1 };
+        self.next_urgent_at = end + end.duration_since(start).min(MAX_SECTION_INTERVAL) * ratio;
+        let interval = (self.mean_wait * INTERVAL_PER_WAIT).max(MIN_SECTION_INTERVAL * thread_count as u32);
+        self.next_at = self.next_urgent_at.max(start + interval.min(MAX_SECTION_INTERVAL));
+        (self.last_ended_at, self.blocked_at) = (end, None);
+    }
 }

@@ -4,22 +4,23 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 use trackmesh::{ClientOptions, Event, Publisher, Subscriber};
-use trackmesh_proto::{CloseCode, CloseReason, Credential, RelayConfig, RelayCore, SessionOptions};
+use trackmesh_proto::{
+    CloseCode, CloseReason, Credential, RelayConfig, RelayCore, SessionOptions, Timestamp,
+};
 use trackmesh_transport::{Connection, configure_socket, read_clock};
 
 use super::OpenSession;
-use super::balancer::Move;
 use super::protocol_thread::ProtocolThread;
-use super::scheduler::Scheduler;
-use super::shard::Shard;
+use super::relay_state::RelayState;
+use super::shard::{MoveOrder, Selection};
 
-const WORKER_COUNT: usize = 3;
+const THREAD_COUNT: usize = 4;
+const SHARD_COUNT: usize = 1 + THREAD_COUNT;
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A relay without TLS, whose protocol thread is the caller's.
 struct TestRelay {
     thread: ProtocolThread,
-    scheduler: Scheduler,
     listener: TcpListener,
     sessions: Vec<OpenSession>,
 }
@@ -27,38 +28,48 @@ struct TestRelay {
 impl TestRelay {
     fn start() -> Self {
         let core = RelayCore::new(read_clock(), RelayConfig::new("r0".parse().unwrap()), 1);
-        let mut scheduler = Scheduler::new(core, tokio::sync::mpsc::channel(1).0);
-        let mut thread = ProtocolThread::new(Shard::new().unwrap(), WORKER_COUNT);
-        thread.spawn_workers(&mut scheduler, WORKER_COUNT);
+        let mut thread =
+            ProtocolThread::new(core, THREAD_COUNT..=THREAD_COUNT, tokio::sync::mpsc::channel(1).0).unwrap();
+        thread.run_step(Duration::ZERO);
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
-        Self { thread, scheduler, listener, sessions: Vec::new() }
+        Self { thread, listener, sessions: Vec::new() }
+    }
+
+    fn run_section<T>(&self, run: impl FnOnce(&mut RelayState, Timestamp) -> T) -> T {
+        self.thread.shared.run_section(self.thread.shared.lock.lock_exclusive(), run)
     }
 
     fn accept_connections(&mut self) {
         while let Ok((socket, _)) = self.listener.accept() {
             socket.set_nonblocking(true).and_then(|()| configure_socket(&socket)).unwrap();
             let options = SessionOptions { credential: Credential::Trusted, ..SessionOptions::default() };
-            let shard = self.sessions.len() % (WORKER_COUNT + 1);
-            self.sessions.push(self.scheduler.open_session(
-                read_clock(),
-                Connection::new(socket, None),
-                options,
-                shard,
-            ));
+            let (connection, shard) = (Connection::new(socket, None), self.sessions.len() % SHARD_COUNT);
+            let session =
+                self.run_section(|state, now| state.open_session(now, (connection, &[]), options, shard));
+            self.sessions.push(session);
         }
     }
 
-    /// Moves every session of one shard before each round.
+    fn order_move(&self, source: usize, target: usize) {
+        self.thread.pool.shards[source].order_move(MoveOrder {
+            selection: Selection::All,
+            targets: target..=target,
+            is_urgent: true,
+        });
+    }
+
+    /// Moves every session of one shard before each step.
     fn run_until(&mut self, mut is_done: impl FnMut(&mut Self) -> bool) {
         let deadline = read_clock() + TEST_TIMEOUT;
         while !is_done(self) {
             assert!(read_clock() < deadline, "the condition is not met after {TEST_TIMEOUT:?}");
             self.accept_connections();
-            let [source, target] = [(); 2].map(|()| fastrand::usize(..=WORKER_COUNT));
-            self.scheduler.move_sessions(read_clock(), Move { source, target, fraction: 1.0 });
-            let timeout = self.thread.run_round(&mut self.scheduler);
-            self.thread.poll_sockets(timeout.min(Duration::from_millis(1)));
+            let [source, target] = [(); 2].map(|()| fastrand::usize(..SHARD_COUNT));
+            if !self.thread.pool.shards[source].is_moving() {
+                self.order_move(source, target);
+            }
+            self.thread.run_step(Duration::from_millis(1));
         }
     }
 }
@@ -111,6 +122,7 @@ fn sessions_that_keep_moving_between_threads_lose_no_byte() {
     clients.join().unwrap();
     // A damaged stream would have closed a session, and its client would have dialled again.
     assert_eq!(relay.sessions.len(), 1 + SUBSCRIBER_COUNT);
+    assert!(relay.run_section(|state, _| state.move_count) > SUBSCRIBER_COUNT as u64);
 }
 
 #[test]
@@ -121,8 +133,8 @@ fn close_during_a_move_is_reported_when_the_socket_returns() {
     let _peers = Vec::from_iter((0..SESSION_COUNT).map(|_| std::net::TcpStream::connect(address).unwrap()));
     relay.run_until(|relay| relay.sessions.len() == SESSION_COUNT);
 
-    relay.scheduler.move_sessions(read_clock(), Move { source: 1, target: 2, fraction: 1.0 });
-    relay.scheduler.close_all_sessions(read_clock(), &CloseReason::new(CloseCode::Shutdown, ""));
+    (0..SHARD_COUNT).for_each(|source| relay.order_move(source, (source + 1) % SHARD_COUNT));
+    relay.run_section(|state, now| state.close_all_sessions(now, &CloseReason::new(CloseCode::Shutdown, "")));
 
     relay.run_until(|relay| {
         relay.sessions.retain_mut(|session| {
@@ -134,26 +146,5 @@ fn close_during_a_move_is_reported_when_the_socket_returns() {
         });
         relay.sessions.is_empty()
     });
-    assert!(relay.scheduler.shards.iter().all(|shard| shard.session_count == 0));
-}
-
-#[test]
-fn opposite_moves_do_not_select_the_same_sessions() {
-    let mut relay = TestRelay::start();
-    let address = relay.listener.local_addr().unwrap();
-    let _peers = Vec::from_iter((0..40).map(|_| std::net::TcpStream::connect(address).unwrap()));
-    while relay.sessions.len() < 40 {
-        relay.accept_connections();
-    }
-    let (now, scheduler) = (read_clock(), &mut relay.scheduler);
-    let mut shard = relay.thread.shard;
-
-    let moved_fractions = [(0, 1, 1.0), (1, 0, 0.99)].map(|(source, target, fraction)| {
-        let moved_fraction = scheduler.move_sessions(now, Move { source, target, fraction });
-        shard.execute_commands(&mut scheduler.shards[0].commands);
-        shard.events.drain(|event, payload| scheduler.handle_event(now, 0, event, payload));
-        moved_fraction
-    });
-
-    assert_eq!(moved_fractions, [1.0, 0.5]);
+    assert!(relay.run_section(|state, _| state.shards.iter().all(|shard| shard.session_count == 0)));
 }

@@ -40,12 +40,12 @@ pub fn run_command(arguments: &[&str]) -> Output {
 }
 
 impl Process {
-    /// Returns a command for `program` without the caller's `TRACKMESH_*` variables.
+    /// Returns a command for `program` without the caller's `TRACKMESH_*` variables, except the one that starts workers.
     pub fn create_command(program: &str) -> Command {
         let mut command = Command::new(program);
-        command.env_clear().envs(
-            std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"TRACKMESH_")),
-        );
+        command.env_clear().envs(std::env::vars_os().filter(|(name, _)| {
+            name == "TRACKMESH_MIN_THREADS" || !name.as_encoded_bytes().starts_with(b"TRACKMESH_")
+        }));
         command
     }
 

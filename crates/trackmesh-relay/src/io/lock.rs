@@ -1,0 +1,128 @@
+//! The reader-writer lock of a relay's state (`journal/worker-threads.md`).
+//!
+//! Workers hold it shared, and every other use is an exclusive section. Both sides spin before they block, because a
+//! section is shorter than the wake-ups of its waiters. The request count only affects the order of the holders.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use trackmesh_proto::Timestamp;
+use trackmesh_transport::{CpuSample, read_clock};
+
+/// Exceeds most steps of a worker. One that has not released the lock in this time may have lost its processor core, and
+/// the others then continue.
+const REQUEST_TIMEOUT: Duration = Duration::from_micros(500);
+/// A section that is this late waits without a timeout. The workers that it blocks free cores for the preempted ones.
+const MAX_SECTION_DELAY: Duration = Duration::from_millis(10);
+/// Covers a request and most sections.
+const MAX_SPIN_DURATION: Duration = Duration::from_micros(1_500);
+/// A thread that shares its core would spend its share on spinning.
+const CONTENDED_SPIN_DURATION: Duration = Duration::from_micros(50);
+
+/// A sum of durations, to which any thread adds.
+#[derive(Default)]
+pub(super) struct DurationCounter(AtomicU64);
+
+impl DurationCounter {
+    pub fn add(&self, duration: Duration) {
+        self.0.fetch_add(duration.as_micros() as u64, Relaxed);
+    }
+
+    pub fn get(&self) -> Duration {
+        Duration::from_micros(self.0.load(Relaxed))
+    }
+}
+
+pub(super) struct RelayLock<T> {
+    /// The threads that wait for an exclusive section.
+    request_count: AtomicUsize,
+    /// The time for which workers have waited for sections.
+    pub shared_wait: DurationCounter,
+    /// The time for which sections have waited.
+    pub exclusive_wait: DurationCounter,
+    /// It is boxed so that its cache line is not that of `request_count`, which workers read after each step.
+    state: Box<RwLock<T>>,
+}
+
+impl<T> RelayLock<T> {
+    pub fn new(state: T) -> Self {
+        let (request_count, shared_wait, exclusive_wait) = Default::default();
+        Self { request_count, shared_wait, exclusive_wait, state: Box::new(RwLock::new(state)) }
+    }
+
+    /// Returns whether a worker should release the lock.
+    #[inline]
+    pub fn is_requested(&self) -> bool {
+        self.request_count.load(Relaxed) > 0
+    }
+
+    pub fn is_available(&self) -> bool {
+        !self.is_requested() && !self.state.is_locked_exclusive()
+    }
+
+    pub fn lock_shared(&self, cpu: CpuSample) -> RwLockReadGuard<'_, T> {
+        let try_lock = || if self.is_requested() { None } else { self.state.try_read() };
+        try_lock().unwrap_or_else(|| {
+            let start = read_clock();
+            let spin_duration = if cpu.is_contended() { CONTENDED_SPIN_DURATION } else { MAX_SPIN_DURATION };
+            let guard = spin_until(start + spin_duration, try_lock).unwrap_or_else(|| self.state.read());
+            self.shared_wait.add(read_clock().duration_since(start));
+            guard
+        })
+    }
+
+    pub fn lock_exclusive(&self) -> RwLockWriteGuard<'_, T> {
+        self.request_exclusive(true).expect("the request has no timeout")
+    }
+
+    /// Returns `None` after [`REQUEST_TIMEOUT`], or at once if the lock `has_stalled_holder`, unless the section has been due
+    /// since `due_at` for too long.
+    pub fn try_lock_exclusive(
+        &self,
+        due_at: Timestamp,
+        has_stalled_holder: bool,
+    ) -> Option<RwLockWriteGuard<'_, T>> {
+        let may_block = read_clock() >= due_at + MAX_SECTION_DELAY;
+        if !may_block && has_stalled_holder { None } else { self.request_exclusive(may_block) }
+    }
+
+    fn request_exclusive(&self, may_block: bool) -> Option<RwLockWriteGuard<'_, T>> {
+        let try_lock = || if self.state.is_locked() { None } else { self.state.try_write() };
+        try_lock().or_else(|| {
+            let start = read_clock();
+            self.request_count.fetch_add(1, Relaxed);
+            let guard = spin_until(start + REQUEST_TIMEOUT, try_lock)
+                .or_else(|| may_block.then(|| self.state.write()));
+            self.request_count.fetch_sub(1, Relaxed);
+            self.exclusive_wait.add(read_clock().duration_since(start));
+            guard
+        })
+    }
+}
+
+fn spin_until<T>(deadline: Timestamp, try_lock: impl Fn() -> Option<T>) -> Option<T> {
+    loop {
+        (0..16).for_each(|_| std::hint::spin_loop());
+        let guard = try_lock();
+        if guard.is_some() || read_clock() >= deadline {
+            return guard;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_that_times_out_does_not_block_other_workers() {
+        let lock = RelayLock::new(());
+        let _preempted_holder = lock.state.read();
+
+        assert!(lock.try_lock_exclusive(read_clock() + Duration::from_secs(3600), false).is_none());
+
+        assert!(!lock.is_requested() && lock.state.try_read().is_some());
+    }
+}
