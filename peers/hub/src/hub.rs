@@ -1,7 +1,8 @@
 //! The relay process under test, and its throwaway credentials.
 
 use std::fs::File;
-use std::net::SocketAddr;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command};
@@ -101,16 +102,37 @@ impl Hub {
     pub fn wait_until_listening(&mut self) -> Result<SocketAddr> {
         for _ in 0..1000 {
             self.check_running()?;
-            let log = std::fs::read_to_string(self.log.path())?;
-            let line = log.lines().find(|line| line.contains("\"listening\""));
-            let address =
-                line.and_then(|line| line.split_once("\"listen\":\"")?.1.split('"').next()?.parse().ok());
-            if let Some(address) = address {
+            if let Some(address) = self.find_address("listen") {
                 return Ok(address);
             }
             std::thread::sleep(Duration::from_millis(10));
         }
         bail!("the hub did not listen within 10 s")
+    }
+
+    fn find_address(&self, key: &str) -> Option<SocketAddr> {
+        let log = std::fs::read_to_string(self.log.path()).ok()?;
+        let line = log.lines().find(|line| line.contains("\"listening\""))?;
+        line.split_once(&format!("\"{key}\":\""))?.1.split('"').next()?.parse().ok()
+    }
+
+    /// Returns the total times of exclusive sections, of their waits, and of the workers' waits. An earlier version has
+    /// none.
+    pub fn read_lock_times(&self) -> Option<[Duration; 3]> {
+        let (mut socket, mut response) =
+            (TcpStream::connect(self.find_address("admin")?).ok()?, String::new());
+        socket.write_all(b"GET /v1/relay HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n").ok()?;
+        socket.read_to_string(&mut response).ok()?;
+        let parse_time = |name: &str| {
+            let value =
+                response.split_once(&format!("\"{name}_microseconds\":"))?.1.split([',', '}']).next()?;
+            value.parse().ok().map(Duration::from_micros)
+        };
+        Some([
+            parse_time("exclusive_section")?,
+            parse_time("exclusive_lock_wait")?,
+            parse_time("shared_lock_wait")?,
+        ])
     }
 
     pub fn check_running(&mut self) -> Result<()> {

@@ -3,6 +3,7 @@
 mod audience;
 mod catalog;
 mod checker;
+mod competitors;
 mod connection;
 mod driver;
 mod hub;
@@ -23,6 +24,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 
 use crate::catalog::{MATCH_TRACK_COUNT, Traffic};
+use crate::competitors::Competitors;
 use crate::neighbour::NeighbourKind;
 use crate::testbed::Testbed;
 use crate::usage::Cores;
@@ -49,9 +51,12 @@ struct Options {
     /// How many of the usable cores the hub gets; the driver gets the rest [default: half, at most 8]
     #[arg(long)]
     hub_cores: Option<usize>,
-    /// Runs this one load in place of the search, and compares CPU time per delivered frame
-    #[arg(long)]
-    viewers: Option<NonZeroUsize>,
+    /// Runs these loads in turn in place of the search, and compares CPU time per delivered frame at the last
+    #[arg(long, value_delimiter = ',')]
+    viewers: Vec<NonZeroUsize>,
+    /// Runs busy loops for this share of the time on each of the hub's cores, in bursts of 3 ms
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..100))]
+    busy_percent: u32,
     /// Where the search starts, for each executable; later rounds start near the previous result
     #[arg(long, value_delimiter = ',', default_value = "1000")]
     first_viewers: Vec<NonZeroUsize>,
@@ -83,7 +88,7 @@ impl Options {
     }
 
     fn get_step_duration(&self) -> Duration {
-        self.duration.unwrap_or(Duration::from_secs(if self.viewers.is_some() { 6 } else { 3 }))
+        self.duration.unwrap_or(Duration::from_secs(if self.viewers.is_empty() { 3 } else { 6 }))
     }
 }
 
@@ -98,6 +103,7 @@ fn main() -> Result<()> {
         "--tracks is {track_count}, expected a positive multiple of {MATCH_TRACK_COUNT} below 65,536"
     );
     let cores = Cores::divide(options.hub_cores)?;
+    let _competitors = Competitors::start(&cores.hub, options.busy_percent)?;
     let mut outcomes = vec![Vec::new(); options.binaries.len()];
     for round in 0..options.rounds.get() {
         for (index, outcomes) in outcomes.iter_mut().enumerate() {
@@ -107,7 +113,7 @@ fn main() -> Result<()> {
             outcomes.push(run_round(&options, &cores, index, options.seed + round as u64, outcomes.last())?);
         }
     }
-    let unit = if options.viewers.is_some() { "ns/frame" } else { "viewers" };
+    let unit = if options.viewers.is_empty() { "viewers" } else { "ns/frame" };
     for (binary, binary_outcomes) in options.binaries.iter().zip(&outcomes) {
         let rounds =
             Vec::from_iter(binary_outcomes.iter().map(|(value, remark)| format!("{value:.0}{remark}")));
@@ -130,9 +136,13 @@ fn run_round(
     previous: Option<&Outcome>,
 ) -> Result<Outcome> {
     let binary = &options.binaries[binary_index];
-    if let Some(viewer_count) = options.viewers.map(NonZeroUsize::get) {
-        let mut testbed = Testbed::start(binary, options, cores, seed, viewer_count)?;
-        let step = testbed.measure_step(viewer_count, options.get_step_duration())?;
+    if let Some((first_count, other_counts)) = options.viewers.split_first() {
+        let mut testbed = Testbed::start(binary, options, cores, seed, first_count.get())?;
+        let mut step = testbed.measure_step(first_count.get(), options.get_step_duration())?;
+        for viewer_count in other_counts {
+            testbed.change_load(viewer_count.get());
+            step = testbed.measure_step(viewer_count.get(), options.get_step_duration())?;
+        }
         return Ok((step.compute_nanos_per_frame(), if step.has_passed() { "" } else { " (failed)" }));
     }
     let first_viewer_count = match previous {

@@ -8,14 +8,12 @@ use anyhow::Result;
 
 use crate::Options;
 use crate::step::Step;
-use crate::testbed::{RAMP_DURATION, Testbed};
+use crate::testbed::Testbed;
 use crate::usage::Cores;
 
 /// The search ends when the lowest failing load is within this ratio of the highest passing one.
 const PRECISION: f64 = 1.1;
 const MIN_VIEWER_COUNT: usize = 50;
-/// Follows the arrival of the last viewer.
-const SETTLE_DURATION: Duration = Duration::from_millis(500);
 /// A step that fails by less than this ratio is repeated once, because one stall of the machine can fail it.
 const MAX_RETRIED_LIMIT_RATIO: f64 = 4.0;
 const RECOVERY_INTERVAL: Duration = Duration::from_millis(500);
@@ -58,8 +56,7 @@ pub fn find_capacity(
             || step.statistics.close_reason.is_none()
                 && wait_until_recovered(&mut testbed, viewer_count / 2)?;
         if is_usable {
-            testbed.set_viewer_count(viewer_count);
-            sleep(RAMP_DURATION + SETTLE_DURATION);
+            testbed.change_load(viewer_count);
         } else {
             println!("the hub has not recovered, and is restarted");
             drop(testbed);

@@ -21,6 +21,8 @@ pub struct Step {
     pub driver: ProcessUsage,
     pub driver_core_count: usize,
     pub stolen_fraction: f64,
+    /// See [`crate::hub::Hub::read_lock_times`].
+    pub lock_times: Option<[Duration; 3]>,
 }
 
 impl Statistics {
@@ -87,6 +89,11 @@ impl fmt::Display for Step {
             self.compute_nanos_per_frame(),
             self.hub_resident_mib,
         )?;
+        if let Some([section, request, wait]) =
+            self.lock_times.map(|times| times.map(|time| self.to_cores(time)))
+        {
+            write!(formatter, " | exclusive {section:.2}+{request:.2}, blocked {wait:.2}")?;
+        }
         write!(
             formatter,
             " | driver {:.2} cores, lag {} ms{} | stolen {:.1}%",

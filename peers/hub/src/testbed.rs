@@ -26,7 +26,9 @@ const MAX_PUBLISHER_COUNT: usize = 24;
 const FIRST_FRAME_MICROS: u32 = 500_000;
 /// A relay sends `SYNCED` 1.5 s after its start.
 const STARTUP_DURATION: Duration = Duration::from_millis(1600);
-pub const RAMP_DURATION: Duration = Duration::from_secs(1);
+const RAMP_DURATION: Duration = Duration::from_secs(1);
+/// Follows the arrival of the last viewer.
+const SETTLE_DURATION: Duration = Duration::from_millis(500);
 
 pub struct Testbed<'a> {
     hub: Hub,
@@ -82,6 +84,12 @@ impl<'a> Testbed<'a> {
         self.driver.set_viewer_count(viewer_count, RAMP_DURATION);
     }
 
+    /// Returns once the hub has had `viewer_count` for [`SETTLE_DURATION`].
+    pub fn change_load(&self, viewer_count: usize) {
+        self.set_viewer_count(viewer_count);
+        sleep(RAMP_DURATION + SETTLE_DURATION);
+    }
+
     /// Returns the statistics since the previous call. A violation or the hub's exit is an error.
     pub fn take_statistics(&mut self) -> Result<Statistics> {
         let statistics = self.driver.take_statistics();
@@ -103,6 +111,7 @@ impl<'a> Testbed<'a> {
                 .args(["--", "sleep", &duration.as_secs_f64().to_string()])
                 .spawn()
         });
+        let lock_times = self.hub.read_lock_times();
         let Statistics { close_reason, .. } = self.take_statistics()?;
         let (start, stolen_time) = (Instant::now(), self.cores.read_stolen_time()?);
         let (hub, driver) = (ProcessUsage::read(hub_pid)?, ProcessUsage::read(driver_pid)?);
@@ -120,6 +129,9 @@ impl<'a> Testbed<'a> {
             driver_core_count: self.cores.driver.len(),
             stolen_fraction: (self.cores.read_stolen_time()? - stolen_time).div_duration_f64(duration)
                 / core_count as f64,
+            lock_times: lock_times
+                .zip(self.hub.read_lock_times())
+                .map(|(start, end)| [0, 1, 2].map(|index| end[index] - start[index])),
         };
         if let Some(profiler) = profiler {
             profiler?.wait()?;
