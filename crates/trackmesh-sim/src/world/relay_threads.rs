@@ -172,7 +172,8 @@ impl Endpoint for RelayThreads {
     fn handle_timeout(&mut self, now: Timestamp) {
         let thread_count = self.workers.len() + 1;
         let first_index = self.rng.usize(..thread_count);
-        for index in (0..thread_count).map(|offset| (first_index + offset) % thread_count) {
+        // Threads run side by side, so on a slow host a record must not wait for one iteration at each.
+        for index in (0..2 * thread_count).map(|offset| (first_index + offset) % thread_count) {
             match self.workers.get(index) {
                 Some(thread) if thread.run_at <= now => {
                     self.run_worker(now, index, |turn| turn.handle_timeout(now))
