@@ -9,7 +9,6 @@ use crate::store::TrackId;
 
 /// A larger capacity is freed when the feed is trimmed.
 const RETAINED_ENTRY_COUNT: usize = 16 * 1024;
-const PREFETCH_DISTANCE: usize = 16;
 
 /// The number of entries that precede a reader's next one, since the feed was created.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
@@ -29,10 +28,10 @@ impl RecordFeed {
         self.entries.push((id, records));
     }
 
-    /// Prefetches the memory of a later entry, which every worker has read in an earlier use.
+    /// Prefetches the memory of the next `entry_count` entries, which every worker has read in an earlier use.
     #[inline]
-    pub fn prefetch_end(&mut self) {
-        self.entries.spare_capacity_mut().get(PREFETCH_DISTANCE).inspect(|entry| prefetch_for_write(*entry));
+    pub fn prefetch_end(&mut self, entry_count: usize) {
+        self.entries.spare_capacity_mut().iter().take(entry_count).for_each(prefetch_for_write);
     }
 
     #[inline]

@@ -26,8 +26,6 @@ const BURST_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
 /// A worker tries this often to get the writer. Its holder needs a few microseconds, unless it has been preempted.
 const MAX_LOCK_ATTEMPTS: usize = 1_000;
-/// The number of tracks that are being loaded into the CPU cache while one is committed.
-const COMMIT_PREFETCH_DISTANCE: usize = 16;
 
 /// A decoded chunk of a session's input.
 #[derive(Clone, Copy, Debug)]
@@ -248,26 +246,23 @@ impl TrackStore {
         std::mem::take(&mut state.uncommitted_bytes) > 0
     }
 
+    /// Prefetches what the next batch of commits changes, and calls `prefetch_more` for each. Returns their number.
     #[inline]
-    pub fn has_uncommitted_appends(&mut self) -> bool {
-        !self.writer.get_state().appends.is_empty()
-    }
-
-    /// Prefetches what some later commits change, and returns the last of those.
-    #[inline]
-    pub fn prefetch_commits(&mut self) -> Option<Append> {
-        let appends = &self.writer.get_state().appends;
-        let changes_layout = |append: &&Append| append.new_segment_count > 0 || append.totals.has_group_start;
-        if let Some(append) = appends.get(COMMIT_PREFETCH_DISTANCE / 2).filter(changes_layout) {
+    pub fn prefetch_commits(&mut self, prefetch_more: impl Fn(&Append)) -> usize {
+        let appends = self.writer.get_state().appends.iter().take(PREFETCH_LENGTH);
+        // Indexing loads the track's tag, and only a short loop overlaps those misses.
+        for track in appends.clone().map(|append| &self.tracks[append.id.index()]) {
+            prefetch_for_write(&track.head_seq);
+            prefetch_for_write(&track.has_new_rate);
+            prefetch(&track.metadata);
+        }
+        appends.clone().for_each(prefetch_more);
+        for append in
+            appends.clone().filter(|append| append.new_segment_count > 0 || append.totals.has_group_start)
+        {
             self.tracks[append.id.index()].log.prefetch_list_end();
         }
-        appends.get(2 * COMMIT_PREFETCH_DISTANCE).inspect(|append| prefetch(*append));
-        let append = *appends.get(COMMIT_PREFETCH_DISTANCE)?;
-        let track = &self.tracks[append.id.index()];
-        prefetch_for_write(&track.head_seq);
-        prefetch_for_write(&track.has_new_rate);
-        prefetch(&track.metadata);
-        Some(append)
+        appends.len()
     }
 
     /// Commits the oldest append, and returns it.

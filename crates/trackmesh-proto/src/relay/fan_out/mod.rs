@@ -179,7 +179,9 @@ impl FanOut {
     /// Queues the cursors of the core's shard. A worker reads the [`RecordFeed`] instead.
     #[inline]
     pub fn handle_records(&mut self, context: &mut Context, id: TrackId, records: &NewRecords) {
-        self.local.handle_records(context, id, records);
+        if !self.local.is_empty() {
+            self.local.handle_records(context, id, records);
+        }
     }
 
     /// Prefetches what [`Self::handle_records`] reads for a track.

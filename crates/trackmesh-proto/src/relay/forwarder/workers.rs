@@ -4,6 +4,7 @@ use super::Forwarder;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::relay::inbound_state::InboundState;
+use crate::requester::PrefetchStage;
 use crate::routing::Router;
 use crate::slot::Slot;
 
@@ -22,13 +23,17 @@ impl Forwarder {
         if !self.inbound_state.store.publish_new_chunks(context.now) {
             return;
         }
-        while self.inbound_state.store.has_uncommitted_appends() {
+        loop {
             let InboundState { store, fan_in, feed, .. } = &mut self.inbound_state;
-            if let Some(append) = store.prefetch_commits() {
+            let batch_length = store.prefetch_commits(|append| {
                 fan_in[append.slot].prefetch_track(append.entry);
+                self.fan_out.prefetch_readers(append.id, PrefetchStage::Entries);
+            });
+            if batch_length == 0 {
+                break;
             }
-            feed.prefetch_end();
-            self.commit_append(context, None);
+            feed.prefetch_end(batch_length);
+            (0..batch_length).for_each(|_| self.commit_append(context, None));
         }
         self.enforce_cache_limit(context);
     }
