@@ -59,8 +59,11 @@ fn track_leaves_a_slow_path_for_an_idle_one() {
 #[test]
 fn track_leaves_a_hub_that_keeps_stalling() {
     let results = run_cases(
-        iproduct!([15, 20, 40], [560, 600, 680], ENCODINGS),
-        |simulation, &(cost, stall_ms, encoding)| {
+        iproduct!([0, 2], [15, 20, 40], [560, 600, 680], ENCODINGS),
+        |simulation, &(worker_count, cost, stall_ms, encoding)| {
+            simulation
+                .world
+                .set_worker_config(trackmesh_sim::WorkerConfig { worker_count, ..Default::default() });
             let mesh =
                 ParallelPaths::start(simulation, &[10, cost], build_link(10, BUFFER_SIZES[0]), "/league")?;
             simulation.publish_track(mesh.publisher, "/league/camera", encoding.build_pattern(CAMERA_RATE));

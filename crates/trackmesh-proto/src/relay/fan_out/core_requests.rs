@@ -171,7 +171,7 @@ impl FanOutShard {
     }
 
     /// Replaces the requests from index `start`, which are all of the session in `slot`, by the results of `handle`.
-    /// It stops once the session has an unhandled request, which no other may overtake.
+    /// It omits a removal while the session has an unhandled request, which may be the addition that precedes it (P2).
     #[inline]
     pub fn handle_new_requests(
         &mut self,
@@ -179,15 +179,11 @@ impl FanOutShard {
         start: usize,
         mut handle: impl FnMut(&mut Responder, CoreRequest) -> Option<CoreRequest>,
     ) {
-        if self.requests.len() == start || self.requests.range(..start).rev().any(|(other, _)| *other == slot)
-        {
-            return;
-        }
-        let mut new_requests = self.requests.split_off(start);
-        while let Some((_, request)) = new_requests.pop_front() {
-            if let Some(request) = handle(&mut self[slot], request) {
+        for (_, request) in self.requests.split_off(start) {
+            let must_wait = matches!(request, CoreRequest::RemoveInterest { .. })
+                && self.requests.iter().rev().any(|(other, _)| *other == slot);
+            if let Some(request) = if must_wait { Some(request) } else { handle(&mut self[slot], request) } {
                 self.push_request(slot, request);
-                return self.requests.append(&mut new_requests);
             }
         }
     }

@@ -2,14 +2,17 @@
 //! read access, so on a busy relay most edits never reach the core (`journal/worker-responders.md`).
 
 use super::Forwarder;
+use crate::Scope;
+use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::demand::Change;
 use crate::relay::fan_out::CoreRequest;
 use crate::relay::listing_waits::ListingKey;
 use crate::responder::Responder;
+use crate::wire::Resume;
 
 impl Forwarder {
-    /// Handles as much of `request` as it can, and returns the rest. No earlier request of `responder` may be unhandled.
+    /// Handles as much of `request` as it can, and returns the rest.
     pub fn handle_shared_request(
         &self,
         context: &mut Context,
@@ -19,7 +22,7 @@ impl Forwarder {
         match request {
             CoreRequest::AddInterest { key, parameters, resume_cursors }
                 if parameters.is_empty()
-                    && resume_cursors.is_empty()
+                    && !self.has_cursors_to_forward(context, key.scope, &resume_cursors)
                     && self.try_count_change(&key, Change::Add) =>
             {
                 if responder.has_listing(key.scope, &key.prefix) {
@@ -39,6 +42,14 @@ impl Forwarder {
             }
             request => Some(request),
         }
+    }
+
+    /// Returns whether [`Self::forward_resume_cursors`] would pass on any of `cursors`.
+    fn has_cursors_to_forward(&self, context: &mut Context, scope: Scope, cursors: &[Resume]) -> bool {
+        context.budget.spend(Work::Read, cursors.len());
+        let is_new =
+            |cursor: &Resume| self.inbound_state.demand.get(scope).find_outermost(&cursor.path).is_none();
+        cursors.iter().any(is_new) && self.inbound_state.upstreams.get_slot(scope).is_some()
     }
 
     /// Returns false, and counts nothing, if the session is the first or the last with the prefix.
