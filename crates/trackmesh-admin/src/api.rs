@@ -171,6 +171,10 @@ fn list_warnings(relay: &dyn Relay, metrics: &Metrics, congestion_control: Optio
     if metrics.gauges["relay_id_conflicts"] > 0 {
         warnings.push("two live relays have the same id; the log names it".into());
     }
+    if metrics.gauges["slow_host"] > 0 {
+        warnings
+            .push("the host has delayed this relay's input, so the relay has raised its transit cost".into());
+    }
     if trackmesh_service::has_reload_failed() {
         warnings.push("the last reload failed; the log names the file".into());
     }

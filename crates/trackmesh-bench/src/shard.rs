@@ -52,6 +52,8 @@ pub struct ReplayOptions {
     pub log_directory: Option<PathBuf>,
     /// Configuration keys for every relay, beside those that the trace determines.
     pub relay_settings: toml::Table,
+    /// The share of the relays that are stopped for most of every period. The checker is not told.
+    pub starved_percent: u8,
 }
 
 /// One process's share of a replay.

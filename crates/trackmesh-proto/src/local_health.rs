@@ -4,12 +4,45 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::Timestamp;
+use crate::{CpuLoad, Timestamp};
 
 /// A keyframe on a link that is not full waits for less than this.
 pub(crate) const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(350);
 /// Bounds the recorded pauses. Each lasts at least 10 ms, so they span at least 2.5 s.
 const MAX_PAUSE_COUNT: usize = 256;
+/// The period over which pauses count toward a [`ThreadLoad`].
+const PAUSE_WINDOW: Duration = Duration::from_millis(500);
+/// The shares of its time from which a thread counts as [`ThreadState::Busy`] or [`ThreadState::Starved`].
+const MIN_BUSY_PERCENT: u8 = 50;
+const MIN_STARVED_PERCENT: u8 = 20;
+
+/// The recent load of a thread.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct ThreadLoad {
+    pub run_percent: u8,
+    /// The share of the time in which it had work and no core, or was stopped.
+    pub wait_percent: u8,
+}
+
+/// Whether a thread needs less work or more CPU time.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum ThreadState {
+    Busy,
+    Starved,
+    Normal,
+}
+
+impl ThreadLoad {
+    pub fn get_state(self) -> ThreadState {
+        match (self.run_percent, self.wait_percent) {
+            (MIN_BUSY_PERCENT.., _) => ThreadState::Busy,
+            (_, MIN_STARVED_PERCENT..) => ThreadState::Starved,
+            _ => ThreadState::Normal,
+        }
+    }
+}
 
 /// A node that is short of CPU, or was paused, reads its input late. That lag is no evidence against a peer.
 #[derive(Default)]
@@ -19,12 +52,26 @@ pub(crate) struct LocalHealth {
     recovered_at: Option<Timestamp>,
     /// The latest periods in which a timer was overdue, oldest first.
     pauses: VecDeque<Range<Timestamp>>,
+    cpu_load: CpuLoad,
 }
 
 impl LocalHealth {
     pub fn set_cpu_shortage(&mut self, now: Timestamp, is_short_of_cpu: bool) {
         if std::mem::replace(&mut self.is_short_of_cpu, is_short_of_cpu) {
             self.recovered_at = Some(now);
+        }
+    }
+
+    pub fn set_cpu_load(&mut self, load: CpuLoad) {
+        self.cpu_load = load;
+    }
+
+    /// Combines the last sample with the recent pauses, which the kernel does not count as waiting.
+    pub fn measure_load(&self, now: Timestamp) -> ThreadLoad {
+        let paused_ratio = self.sum_pauses(now.saturating_sub(PAUSE_WINDOW)).div_duration_f32(PAUSE_WINDOW);
+        ThreadLoad {
+            run_percent: (100.0 * self.cpu_load.run_ratio) as u8,
+            wait_percent: (100.0 * self.cpu_load.wait_ratio.max(paused_ratio)) as u8,
         }
     }
 

@@ -53,6 +53,7 @@ pub(crate) enum Counter {
     LoadPenalties,
     LoadProbes,
     LoadReturns,
+    SlowHostDetections,
     FlushesConfirmed,
     RenewalsRefused,
     SeeksReceived,

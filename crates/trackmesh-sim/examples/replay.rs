@@ -9,7 +9,8 @@ use trackmesh_sim::{HostConfig, NodeConfig, millis, seconds};
 use trackmesh_trace::{SECOND, Trace};
 
 /// The counters that show a reaction to a stall.
-const COUNTERS: [&str; 6] = [
+const COUNTERS: [&str; 7] = [
+    "slow_host_detections",
     "upstream_changes",
     "load_moves",
     "load_penalties",
@@ -26,6 +27,12 @@ struct Arguments {
     /// Multiplies their costs
     #[arg(long, default_value_t = 1.0)]
     cost_factor: f64,
+    /// Relays whose id ends with one of these words share their core with busy loops
+    #[arg(long, value_delimiter = ',')]
+    starve: Vec<String>,
+    /// Each adds 3 ms to every wake-up
+    #[arg(long, default_value_t = 10)]
+    busy_loops: usize,
     /// Makes every node report a shortage of CPU, so that none moves for lag
     #[arg(long)]
     no_moves: bool,
@@ -50,7 +57,11 @@ fn main() -> Result<()> {
     let is_charged = |name: &str| arguments.charge.iter().any(|word| name.contains(word));
     let relays = Vec::from_iter(world.iter_relays().filter(|relay| is_charged(world.get_name(*relay))));
     for relay in &relays {
-        world.add_host(HostConfig { core_count: 1, cost_factor: arguments.cost_factor }, &[*relay]);
+        let host =
+            world.add_host(HostConfig { core_count: 1, cost_factor: arguments.cost_factor }, &[*relay]);
+        if arguments.starve.iter().any(|word| world.get_name(*relay).ends_with(word)) {
+            world.set_busy_loop_count(host, arguments.busy_loops);
+        }
     }
     let (mut rows, mut last_values) = (BTreeMap::<String, BTreeMap<u64, u64>>::new(), BTreeMap::new());
     let columns = arguments.first_second..=trace.end / SECOND;

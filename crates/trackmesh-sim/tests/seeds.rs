@@ -34,7 +34,7 @@ fn fixed_seeds_pass_and_reach_every_fault_and_rare_branch() {
         }
     }
     // An id conflict is a violation here. A claim request is retried in about one seed of 1,000. Only a
-    // client has standby sessions. Other tests have later versions, full links and tokens.
+    // client has standby sessions. Other tests have later versions, full links, slow hosts and tokens.
     let unreached_names = [
         "relay_id_clashes",
         "claim_request_retries",
@@ -42,6 +42,7 @@ fn fixed_seeds_pass_and_reach_every_fault_and_rare_branch() {
         "messages_ignored",
         "refusals_sent",
         "renewals_refused",
+        "slow_host_detections",
     ];
     counters.retain(|(_, name), count| *count == 0 && !unreached_names.contains(name));
     assert!(counters.is_empty(), "no seed reached {:?}", counters.keys());

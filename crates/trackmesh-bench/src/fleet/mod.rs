@@ -13,7 +13,7 @@ use files::RelayFiles;
 use nix::sys::signal::Signal;
 use nix::sys::wait::WaitStatus;
 use nix::unistd::Pid;
-use throttle::Throttle;
+use throttle::{FAULT_PERIOD, STARVED_PERIOD, STARVED_RUN_PERCENT, Throttle};
 use trackmesh_checker::RelayCrash;
 use trackmesh_trace::{Fault, to_milliseconds};
 
@@ -95,7 +95,7 @@ impl<'a> Fleet<'a> {
             Fault::Throttle { relay, run_percent } => {
                 self.change_state(relay, ProcessState::Paused)?;
                 if let Some(process) = self.processes.get_mut(&relay) {
-                    process.throttle = Some(Throttle::start(process.child.pid(), run_percent)?);
+                    process.throttle = Some(Throttle::start(process.child.pid(), FAULT_PERIOD, run_percent)?);
                 }
             }
             Fault::Resume { relay } => self.change_state(relay, ProcessState::Running)?,
@@ -181,10 +181,17 @@ impl<'a> Fleet<'a> {
         command.args(["relay", "--config"]).arg(self.files.get_config_path(relay));
         let child = ChildProcess::spawn(command.stdout(Stdio::null()).stderr(self.files.open_log(relay)?))?;
         self.lock_pids().insert(relay, child.pid());
+        // Evenly spaced indexes give each role its share.
+        let count_starved =
+            |relay_count| (relay_count * usize::from(self.shard.options.starved_percent) + 90) / 100;
+        let is_starved = count_starved(relay + 1) > count_starved(relay);
+        let throttle = is_starved
+            .then(|| Throttle::start(child.pid(), STARVED_PERIOD, STARVED_RUN_PERCENT))
+            .transpose()?;
         let state = ProcessState::Running;
         self.processes.insert(
             relay,
-            RelayProcess { throttle: None, child, state, is_restart_pending: false, peak_rss_bytes: 0 },
+            RelayProcess { throttle, child, state, is_restart_pending: false, peak_rss_bytes: 0 },
         );
         Ok(())
     }

@@ -9,9 +9,12 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 /// Too short for a neighbour's failure detector to suspect the process.
-const PERIOD: Duration = Duration::from_millis(50);
+pub(super) const FAULT_PERIOD: Duration = Duration::from_millis(50);
+/// With [`STARVED_RUN_PERCENT`], input waits for 35 ms on average, as on a shared host that loses half of its CPU time.
+pub(super) const STARVED_PERIOD: Duration = Duration::from_millis(193);
+pub(super) const STARVED_RUN_PERCENT: u8 = 40;
 
-/// Alternates SIGSTOP and SIGCONT until it is dropped, which may leave the process stopped. It must be
+/// Alternates SIGSTOP and SIGCONT until it is dropped. It must be
 /// dropped before the process is reaped, because the kernel may then reuse the pid.
 pub(super) struct Throttle {
     stop_sender: mpsc::Sender<()>,
@@ -19,18 +22,19 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
-    pub fn start(pid: Pid, run_percent: u8) -> Result<Self> {
+    pub fn start(pid: Pid, period: Duration, run_percent: u8) -> Result<Self> {
         let (stop_sender, stop_receiver) = mpsc::channel();
-        let run_time = PERIOD * run_percent.into() / 100;
-        let phases = [(Signal::SIGSTOP, PERIOD - run_time), (Signal::SIGCONT, run_time)];
+        let run_time = period * run_percent.into() / 100;
+        let phases = [(Signal::SIGSTOP, period - run_time), (Signal::SIGCONT, run_time)];
         let send_signals = move || {
             for (signal, duration) in phases.into_iter().cycle() {
                 if kill(pid, signal).is_err()
                     || stop_receiver.recv_timeout(duration) != Err(RecvTimeoutError::Timeout)
                 {
-                    return;
+                    break;
                 }
             }
+            _ = kill(pid, Signal::SIGCONT);
         };
         let thread = (thread::Builder::new().name("throttle".into()).spawn(send_signals))
             .with_context(|| format!("cannot start the thread that throttles process {pid}"))?;

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use super::ThreadLoad;
 use super::spans::Span;
-use crate::local_health::LocalHealth;
-use crate::{CpuLoad, Timestamp};
+use crate::Timestamp;
 
 /// About 30 s of a hub with 400 edges, in 1 MiB and the text of the prefixes.
 const MAX_RECENT_SPANS: usize = 16_384;
@@ -17,8 +16,6 @@ const SAMPLE_INTERVAL: u64 = 256;
 /// Beyond that duration, it keeps only spans that are slower than any round trip.
 const MIN_SLOW_DURATION: Duration = Duration::from_millis(350);
 const MAX_AGE_SECONDS: u64 = 180;
-/// The period over which pauses are summed.
-const PAUSE_WINDOW: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(crate) struct JoinHistory {
@@ -26,7 +23,8 @@ pub(crate) struct JoinHistory {
     recent_spans: VecDeque<Span>,
     older_seconds: VecDeque<OlderSecond>,
     evicted_count: u64,
-    pub(super) load: ThreadLoad,
+    /// As of the last sample.
+    pub load: ThreadLoad,
 }
 
 #[derive(Debug, Default)]
@@ -38,14 +36,6 @@ struct OlderSecond {
 }
 
 impl JoinHistory {
-    pub fn set_cpu_load(&mut self, load: CpuLoad, health: &LocalHealth) {
-        let paused_time = health.sum_pauses(load.sampled_at.saturating_sub(PAUSE_WINDOW));
-        self.load = ThreadLoad {
-            run_percent: (100.0 * load.run_ratio) as u8,
-            wait_percent: (100.0 * load.wait_ratio.max(paused_time.div_duration_f32(PAUSE_WINDOW))) as u8,
-        };
-    }
-
     /// Follows each heartbeat.
     pub fn expire_spans(&mut self, now: Timestamp) {
         while let Some(span) = self.recent_spans.pop_front_if(|span| now >= span.ended_at + RECENT_DURATION) {

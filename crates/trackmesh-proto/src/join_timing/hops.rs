@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::ThreadLoad;
 use super::spans::{Direction, Span};
 use crate::{Prefix, Timestamp};
 
@@ -9,9 +10,6 @@ use crate::{Prefix, Timestamp};
 const MAX_COMPARED_REQUESTS: usize = 4_096;
 /// A request that is sent sooner has replaced no other.
 const MIN_FAILOVER_DELAY: Duration = Duration::from_millis(10);
-/// The shares of its time from which a thread counts as [`ThreadState::Busy`] or [`ThreadState::Starved`].
-const MIN_BUSY_PERCENT: u8 = 50;
-const MIN_STARVED_PERCENT: u8 = 20;
 
 /// A copy of a relay's spans. Taking it is cheap, so a reader pairs them after it has released the relay.
 #[derive(Clone, Debug, Default)]
@@ -54,39 +52,11 @@ pub struct JoinRequest {
     pub failed_upstream: Option<String>,
 }
 
-/// The recent load of the thread that has served a join.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
-#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
-pub struct ThreadLoad {
-    pub run_percent: u8,
-    /// The share of the time in which it had work and no core, or was stopped.
-    pub wait_percent: u8,
-}
-
-/// Whether a thread needs less work or more CPU time.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, strum::Display)]
-#[strum(serialize_all = "snake_case")]
-pub enum ThreadState {
-    Busy,
-    Starved,
-    Normal,
-}
-
 impl JoinHop {
     pub fn shift_times(&mut self, offset_us: i64) {
         let request_times =
             self.request.iter_mut().flat_map(|request| [&mut request.start_us, &mut request.end_us]);
         request_times.chain([&mut self.start_us, &mut self.end_us]).for_each(|time_us| *time_us += offset_us);
-    }
-}
-
-impl ThreadLoad {
-    pub fn get_state(self) -> ThreadState {
-        match (self.run_percent, self.wait_percent) {
-            (MIN_BUSY_PERCENT.., _) => ThreadState::Busy,
-            (_, MIN_STARVED_PERCENT..) => ThreadState::Starved,
-            _ => ThreadState::Normal,
-        }
     }
 }
 

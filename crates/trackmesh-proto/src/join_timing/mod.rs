@@ -10,7 +10,8 @@ mod spans;
 mod stages;
 
 pub(crate) use self::history::JoinHistory;
-pub use self::hops::{JoinHop, JoinRequest, JoinSpans, ThreadLoad, ThreadState};
+pub use self::hops::{JoinHop, JoinRequest, JoinSpans};
 pub(crate) use self::log::JoinLog;
 pub(crate) use self::spans::OpenSpans;
 pub use self::stages::{JoinStage, StageKind, divide_join};
+pub use crate::local_health::{ThreadLoad, ThreadState};

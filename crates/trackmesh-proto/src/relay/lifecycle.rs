@@ -54,8 +54,14 @@ impl Relay {
         for session in node.sessions.iter().filter(|session| session.peer.is_some()) {
             self.apply_policy(node, session.id);
         }
-        let transit_cost =
-            if matches!(self.phase, Phase::Draining(..)) { u32::MAX } else { self.config.transit_cost };
+        self.apply_transit_cost(node);
+    }
+
+    pub fn apply_transit_cost(&mut self, node: &mut Node) {
+        let transit_cost = match self.phase {
+            Phase::Draining(..) => u32::MAX,
+            _ => self.config.transit_cost.saturating_add(self.balancer.host_monitor.get_added_cost()),
+        };
         self.router.update_config(node.now(), &RelayConfig { transit_cost, ..self.config.clone() });
         self.apply_routing_events(node);
     }

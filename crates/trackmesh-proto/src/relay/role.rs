@@ -307,6 +307,7 @@ impl Role for Relay {
                 .forwarder
                 .set_publisher_handover(id.into(), Some(node.now() + node.timers().close_timeout)),
             (SessionMessage::HasFallback, false) => self.load_admission.mark_fallback(id.into()),
+            (SessionMessage::HostLoad(load), true) => self.balancer.host_monitor.record_report(id, load),
             (SessionMessage::Leaf(is_leaf), true) => self.origin_tracks.leaves.set_leaf(id, is_leaf),
             (SessionMessage::Pause(pause), true) => {
                 self.forwarder.handle_pause(&mut node.context, id.into(), &pause)
@@ -445,6 +446,7 @@ impl Role for Relay {
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.report_health(node);
         self.check_idle_links(node);
+        self.monitor_host(node);
         self.origin_tracks.long_outages.send_reports(node, self.forwarder.get_inbound_state());
         self.delivery_reports.observe_isolation(&node.context, self.isolated_at);
         self.delivery_reports.send_reports(&mut node.context, &self.forwarder);

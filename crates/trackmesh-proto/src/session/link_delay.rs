@@ -25,6 +25,8 @@ pub(crate) struct LinkDelay {
     /// That of the last `CLOCK` received.
     pub inbound: u8,
     pub measured_at: Timestamp,
+    /// The sum of the unrounded delays since [`Self::take_mean_delay`], in milliseconds, and their number.
+    delay_totals: (u32, u32),
     /// As the peer last reported it.
     pub outbound: u8,
     /// The record bytes sent and the delay reported as of the last `CLOCK`.
@@ -96,8 +98,17 @@ impl LinkDelay {
         }
         let [current, previous] = self.min_offsets_ms.map(|min| min.unwrap_or(offset).min(offset));
         self.min_offsets_ms[0] = Some(current);
-        self.inbound = Chunk::encode_delay(Duration::from_millis(offset.abs_diff(current.min(previous))));
+        let (delay_ms, (sum_ms, count)) = (offset.abs_diff(current.min(previous)), self.delay_totals);
+        self.inbound = Chunk::encode_delay(Duration::from_millis(delay_ms));
+        self.delay_totals =
+            (sum_ms.saturating_add(delay_ms.min(u16::MAX.into()) as u32), count.saturating_add(1));
         (self.outbound, self.measured_at) = (outbound_delay, now);
+    }
+
+    /// Returns the mean inbound delay of the `CLOCK`s since the last call, if there was one.
+    pub fn take_mean_delay(&mut self) -> Option<Duration> {
+        let (sum_ms, count) = std::mem::take(&mut self.delay_totals);
+        Duration::from_millis(sum_ms.into()).checked_div(count)
     }
 
     /// Returns the `CLOCK` that follows an `ACK`, unless the session has had no record and no delay since the last.

@@ -113,6 +113,11 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             }
             Message::Session(SessionMessage::Overdue(super::Overdue { scope, tracks }))
         }
+        MessageType::HostLoad => Message::Session(SessionMessage::HostLoad(super::HostLoad {
+            input_delay: reader.read_duration("input_delay")?,
+            run_percent: reader.read_u8()?,
+            is_slow: reader.read_bool("is_slow")?,
+        })),
         MessageType::Health => {
             let is_short_of_cpu = reader.read_bool("is_short_of_cpu")?;
             let has_saturated_upstreams = reader.read_bool("has_saturated_upstreams")?;

@@ -166,6 +166,11 @@ impl SessionMessage<'_> {
                 body.write_duration(*lag);
                 MessageType::LinkLag
             }
+            Self::HostLoad(load) => {
+                body.write_duration(load.input_delay);
+                body.extend([load.run_percent, load.is_slow.into()]);
+                MessageType::HostLoad
+            }
             Self::Yield { source_id } => {
                 body.write_u64(*source_id);
                 MessageType::Yield

@@ -71,6 +71,7 @@ pub(super) enum MessageType {
     RetryAfter = 0x61,
     HasFallback = 0x62,
     Backlog = 0x63,
+    HostLoad = 0x64,
     PublishGrant = 0x68,
     TokenRefused = 0x69,
     Leaf = 0x6c,
@@ -119,6 +120,17 @@ impl Health {
             (self.shortage_distance > 0).then_some(self.shortage_distance)
         }
     }
+}
+
+/// What a transit relay tells its equals, which compare themselves with it (R13).
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct HostLoad {
+    /// How long its input waits for lack of CPU time.
+    pub input_delay: Duration,
+    /// The share of the time in which its busiest thread runs.
+    pub run_percent: u8,
+    /// Whether it has raised its transit cost.
+    pub is_slow: bool,
 }
 
 /// A message about the session as a whole.
@@ -226,6 +238,8 @@ pub enum SessionMessage<'a> {
     Overdue(Overdue),
     /// Only from a relay. It holds until the next one.
     Health(Health),
+    /// Only between relays that are no edges.
+    HostLoad(HostLoad),
     /// The sender's monotonic time, and the delay that it measures in the other direction (L6).
     Clock {
         time_ms: u64,

@@ -106,6 +106,7 @@ mod rewind;
 mod rolling_restart;
 mod slices;
 mod slow_fallbacks;
+mod slow_hosts;
 mod slow_paths;
 mod small_caches;
 mod soaks;

@@ -62,6 +62,9 @@ pub struct RelayArgs {
     /// A relay configuration with settings for every relay, such as `threads` or `[timers]`
     #[arg(long, value_name = "FILE")]
     relay_config: Option<PathBuf>,
+    /// Stop this share of the relays for 116 ms of every 193, as a shared host does. It excuses no violation
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    starve_relays: u8,
 }
 
 #[derive(clap::Args)]
@@ -98,6 +101,7 @@ impl RelayArgs {
             emulates_delay: !self.no_emulated_delay,
             log_directory: self.keep_logs,
             relay_settings: relay_settings.transpose()?.unwrap_or_default(),
+            starved_percent: self.starve_relays,
         })
     }
 }

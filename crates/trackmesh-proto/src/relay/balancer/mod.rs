@@ -13,6 +13,7 @@ mod probes;
 mod reports;
 mod sample;
 mod shedding;
+mod slow_host;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,6 +27,7 @@ use self::paused_paths::PausedPaths;
 use self::probe_batch::ProbeBatch;
 pub(super) use self::sample::{Measurement, Samples};
 use self::shedding::REMOTE_SHORTAGE_DELAY;
+use self::slow_host::HostMonitor;
 use crate::context::Context;
 use crate::node::Node;
 use crate::prober::Prober;
@@ -63,6 +65,7 @@ pub(super) struct Balancer {
     client_reports: health::ClientReports,
     /// The fraction of an origin that is still to leave an upstream which is behind.
     leaving_count: f64,
+    pub host_monitor: HostMonitor,
     rng: fastrand::Rng,
 }
 
@@ -83,6 +86,7 @@ impl Balancer {
             paused_paths: PausedPaths::default(),
             probe_batch: ProbeBatch::default(),
             leaving_count: fastrand::Rng::with_seed(!seed).f64(),
+            host_monitor: HostMonitor::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -109,6 +113,7 @@ impl Relay {
         self.balancer.histories.remove(&session);
         self.balancer.migrations.remove(&session);
         self.balancer.probers.remove(&session);
+        self.balancer.host_monitor.remove_session(session);
         self.balancer.capacities.remove(session);
         self.balancer.paused_paths.remove_session(session.into());
     }
