@@ -25,7 +25,7 @@ const SATURATED_LOAD: f64 = 0.9;
 /// Their number then rises to at least this. A session moves cheaply only before a crowd's joins.
 const SATURATED_THREAD_COUNT: usize = 8;
 /// The protocol thread gets this much less, because its delay is that of all threads.
-const PROTOCOL_RESERVE: f64 = 0.1;
+const PROTOCOL_RESERVE: f64 = 0.05;
 /// Queued output that takes this long counts as a further load of 1, which distinguishes saturated threads.
 const FULL_BACKLOG_DURATION: Duration = Duration::from_millis(25);
 /// How long a thread outlasts the load that needed it.
@@ -87,6 +87,7 @@ pub(super) struct Balancer {
     last_needed_at: Timestamp,
     last_sample: (Timestamp, LoadSample),
     serial_load: f64,
+    lasting_serial_load: f64,
     protocol_cpu_load: f64,
     lock_wait_load: f64,
     workers: Vec<WorkerLoad>,
@@ -142,6 +143,8 @@ impl Balancer {
         );
         let mut total_load =
             update_load(&mut self.serial_load, previous.serial_duration, sample.serial_duration, 1.0);
+        self.lasting_serial_load +=
+            compute_weight(LASTING_LOAD_DURATION) * (self.serial_load - self.lasting_serial_load);
         self.workers.resize(sample.workers.len(), WorkerLoad::default());
         for (index, (load, worker)) in self.workers.iter_mut().zip(&sample.workers).enumerate() {
             let start = previous.workers.get(index).map_or(Duration::ZERO, |worker| worker.busy_duration);
@@ -160,6 +163,7 @@ impl Balancer {
         let needed_count =
             self.count_needed_threads(is_saturated).clamp(self.min_thread_count, self.max_thread_count);
         if needed_count > self.thread_count {
+            self.lasting_serial_load = self.serial_load;
             self.workers.iter_mut().for_each(|load| load.lasting_load = load.busy_load + load.backlog_load);
         }
         if needed_count >= self.thread_count || now >= self.last_needed_at + THREAD_HOLD_DURATION {
@@ -189,12 +193,13 @@ impl Balancer {
     }
 
     fn get_load(&self, index: usize) -> f64 {
-        self.workers[index].lasting_load + if index == 0 { self.serial_load + PROTOCOL_RESERVE } else { 0.0 }
+        self.workers[index].lasting_load
+            + if index == 0 { self.lasting_serial_load + PROTOCOL_RESERVE } else { 0.0 }
     }
 
-    /// Returns whether worker 0 can take further sessions.
-    pub fn has_protocol_capacity(&self) -> bool {
-        self.get_load(0) < MAX_THREAD_LOAD - PROTOCOL_RESERVE
+    /// Returns the protocol thread's load without worker 0.
+    pub fn get_serial_load(&self) -> f64 {
+        self.lasting_serial_load
     }
 
     /// Returns the moves that reduce the imbalance, and counts them as done so that the smoothed loads do not cause them

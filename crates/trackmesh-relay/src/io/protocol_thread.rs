@@ -1,7 +1,7 @@
 //! The thread that runs the core, whose memory therefore stays in one CPU cache.
 //!
 //! At light load the core owns every session. Under heavy load it has none, and commits what the workers have received
-//! in an exclusive section every few milliseconds. Between those, the thread runs worker 0.
+//! in an exclusive section every few milliseconds. Between those, the thread runs two workers.
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
@@ -15,7 +15,7 @@ use trackmesh_transport::{read_clock, sample_cpu};
 
 use super::poller::Poller;
 use super::relay_state::SharedState;
-use super::shard::{CORE_SHARD, Shard};
+use super::shard::{CORE_SHARD, MAX_BARRIER_AGE, Shard};
 use super::worker_pool::WorkerPool;
 
 /// Each section stops the workers and then wakes them, and the wait for it delays each record. The interval grows by the
@@ -23,6 +23,8 @@ use super::worker_pool::WorkerPool;
 const MIN_SECTION_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_SECTION_INTERVAL: Duration = Duration::from_millis(4);
 const INTERVAL_PER_WAIT: u32 = 40;
+/// Suppliers with a backlog get this time in each step, and worker 0 about half as much.
+const MAX_SUPPLIER_DURATION: Duration = Duration::from_millis(2);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(200);
 /// While the cache evicts unsent records, busy workers get this many times a section's duration before the next
 /// (`journal/cache-collapse.md`).
@@ -37,6 +39,9 @@ pub(super) struct ProtocolThread {
     pub pool: WorkerPool,
     timeout: Duration,
     schedule: SectionSchedule,
+    /// Since when it has waited for every worker to read its sockets, and when that last happened.
+    pending_barrier: Option<Timestamp>,
+    barrier_passed_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -67,6 +72,8 @@ impl ProtocolThread {
             pool,
             timeout: Duration::ZERO,
             schedule: SectionSchedule::default(),
+            pending_barrier: None,
+            barrier_passed_at: Timestamp::ZERO,
         })
     }
 
@@ -74,11 +81,13 @@ impl ProtocolThread {
     pub fn run_step(&mut self, max_timeout: Duration) {
         for event in self.poller.poll_events(self.timeout.min(max_timeout)) {
             self.shard.handle_event(event);
-            self.pool.local_worker.iter_mut().for_each(|worker| worker.shard.handle_event(event));
+            self.pool.local_workers.iter_mut().for_each(|worker| worker.shard.handle_event(event));
         }
+        let mut timeout = self.run_suppliers();
         let start = read_clock();
         self.shard.read_input(start);
         let now = read_clock();
+        self.update_barrier(now);
         if now >= self.get_section_time() {
             self.try_run_section(now);
         }
@@ -86,21 +95,50 @@ impl ProtocolThread {
         let now = read_clock();
         self.shard.handle.busy_duration.add(now.duration_since(start));
         self.pool.balance_load(now, &self.shared, &self.poller, self.shard.output_duration);
-        let worker_timeout = self.pool.local_worker.as_mut().map(|worker| worker.run_step(now, &self.shared));
+        if let Some(worker) = self.pool.local_workers.get_mut(1) {
+            timeout = timeout.min(worker.run_step(now, &self.shared));
+        }
         let deadline = self.get_section_time().min(self.shard.get_move_time(&self.shared));
-        let timeout = deadline.duration_since(read_clock());
-        let is_urgent = self.has_backlog() && self.schedule.blocked_at.is_none() && timeout < POLL_RESOLUTION;
-        self.timeout = match is_urgent || self.shard.has_transfers() {
-            true => Duration::ZERO,
-            false => timeout.min(worker_timeout.unwrap_or(timeout)),
+        let core_timeout = deadline.duration_since(read_clock());
+        let is_urgent =
+            self.has_backlog() && self.schedule.blocked_at.is_none() && core_timeout < POLL_RESOLUTION;
+        self.timeout = match (is_urgent || self.shard.has_transfers(), self.shard.may_run_timers) {
+            (true, _) => Duration::ZERO,
+            (false, true) => timeout.min(core_timeout),
+            (false, false) => timeout.min(core_timeout).min(POLL_RESOLUTION),
         };
+    }
+
+    /// Runs the worker that has the suppliers until it has no backlog. Returns how long the thread may sleep.
+    fn run_suppliers(&mut self) -> Duration {
+        let Some(worker) = self.pool.local_workers.first_mut() else { return Duration::MAX };
+        let (start, mut now) = (read_clock(), read_clock());
+        loop {
+            let timeout = worker.run_step(now, &self.shared);
+            now = read_clock();
+            if !timeout.is_zero() || now >= start + MAX_SUPPLIER_DURATION {
+                return timeout;
+            }
+        }
+    }
+
+    /// The core's timers judge sources and links by input that workers read, so they wait for a late worker (L2).
+    fn update_barrier(&mut self, now: Timestamp) {
+        if self.pool.has_read_input(*self.pending_barrier.get_or_insert(now)) {
+            (self.pending_barrier, self.barrier_passed_at) = (None, now);
+        }
+        self.shard.may_run_timers = now < self.barrier_passed_at + MAX_BARRIER_AGE;
+    }
+
+    fn get_timer_deadline(&self) -> Timestamp {
+        if self.shard.may_run_timers { self.shared.get_core_deadline() } else { Timestamp::MAX }
     }
 
     /// Returns whether a later section would do no more work than one now.
     fn has_backlog(&self) -> bool {
         self.shard.has_backlog()
             || self.shared.has_paused_input.load(SeqCst)
-            || self.shared.get_core_deadline() <= self.schedule.last_ended_at
+            || self.get_timer_deadline() <= self.schedule.last_ended_at
     }
 
     /// Returns when the next section is due, unless there is new work by then.
@@ -112,7 +150,7 @@ impl ProtocolThread {
         let has_work = self.shard.has_endpoint_work()
             || self.shared.has_core_work.load(SeqCst)
             || !self.shared.open_requests.is_empty();
-        self.schedule.next_at.max(if has_work { Timestamp::ZERO } else { self.shared.get_core_deadline() })
+        self.schedule.next_at.max(if has_work { Timestamp::ZERO } else { self.get_timer_deadline() })
     }
 
     fn try_run_section(&mut self, now: Timestamp) {

@@ -5,7 +5,7 @@ use trackmesh_proto::Timestamp;
 /// A small read or write costs as much as encrypting and copying this many bytes.
 const TRANSFER_COST_BYTES: u64 = 16 * 1024;
 /// About 90 KB/s.
-const MIN_SUPPLIED_BYTES: u64 = 32 * 1024;
+const MIN_RECORD_BYTES: u64 = 32 * 1024;
 /// The counts halve every 2^18 µs, which is about a quarter of a second.
 const HALF_LIFE_BITS: u32 = 18;
 
@@ -42,7 +42,13 @@ impl SessionCost {
     /// Returns whether the session mainly supplies records.
     pub fn is_supplier(self, now: Timestamp) -> bool {
         let Self { input_bytes, output_bytes, .. } = self.decay_counts(now);
-        input_bytes > 2 * output_bytes + MIN_SUPPLIED_BYTES
+        input_bytes > 2 * output_bytes + MIN_RECORD_BYTES
+    }
+
+    /// Returns whether the session mainly reads records.
+    pub fn is_reader(self, now: Timestamp) -> bool {
+        let Self { input_bytes, output_bytes, .. } = self.decay_counts(now);
+        output_bytes > input_bytes + MIN_RECORD_BYTES
     }
 
     fn decay_counts(self, now: Timestamp) -> Self {

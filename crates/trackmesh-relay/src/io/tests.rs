@@ -15,7 +15,7 @@ use super::relay_state::RelayState;
 use super::shard::{MoveOrder, Selection};
 
 const THREAD_COUNT: usize = 4;
-const SHARD_COUNT: usize = 1 + THREAD_COUNT;
+const SHARD_COUNT: usize = 2 + THREAD_COUNT;
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A relay without TLS, whose protocol thread is the caller's.

@@ -1,7 +1,7 @@
 //! The protocol thread's view of the workers: it starts them, and orders the moves that the [`Balancer`] plans.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -18,17 +18,24 @@ use super::worker::Worker;
 
 /// How often the loads are sampled, while the thread is awake anyway.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
-/// How often the shards look for [`Selection::Suppliers`].
-const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the shards look for sessions that have started or ceased to be suppliers.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// Few steps take this long unless their thread has been preempted.
 const STALLED_STEP_MICROS: u64 = 800;
-/// That of worker 0.
-const LOCAL_SHARD: usize = 1;
+/// The protocol thread runs two workers. The first has the sessions that supply records, which must not wait behind others.
+/// Their commit is also cheapest on the thread that has received them.
+const SUPPLIER_SHARD: usize = 1;
+/// The second is the balancer's worker 0.
+const LOCAL_SHARD: usize = 2;
+/// Suppliers move to the protocol thread while it has less load than this without worker 0, and leave it above this.
+const SERIAL_LOADS: Range<f64> = 0.5..0.85;
+/// The share of the suppliers that leave an overloaded protocol thread in one review.
+const SHED_SUPPLIER_FRACTION: f64 = 0.3;
 
 pub(super) struct WorkerPool {
     balancer: Balancer,
-    /// Worker 0. It exists once any other does.
-    pub local_worker: Option<Worker>,
+    /// The workers of the protocol thread. They exist once any other does.
+    pub local_workers: Vec<Worker>,
     pub shards: Vec<Arc<ShardHandle>>,
     /// For each shard, as of the last section.
     session_counts: Vec<usize>,
@@ -40,10 +47,10 @@ impl WorkerPool {
     /// `thread_counts` bounds the threads that serve sessions, the protocol thread included.
     pub fn new(core_shard: Arc<ShardHandle>, thread_counts: RangeInclusive<usize>) -> Self {
         let balancer = Balancer::new(thread_counts);
-        let (local_worker, session_counts, next_sample_at, next_review_at) = Default::default();
+        let (local_workers, session_counts, next_sample_at, next_review_at) = Default::default();
         Self {
             balancer,
-            local_worker,
+            local_workers,
             shards: vec![core_shard],
             session_counts,
             next_sample_at,
@@ -54,12 +61,12 @@ impl WorkerPool {
     /// Returns whether workers have sessions, or are about to.
     pub fn is_active(&self) -> bool {
         self.balancer.get_thread_count() > 1
-            || self.session_counts.iter().skip(LOCAL_SHARD).any(|count| *count > 0)
+            || self.session_counts.iter().skip(SUPPLIER_SHARD).any(|count| *count > 0)
     }
 
     /// Returns whether a section would delay no worker.
     pub fn is_idle(&self) -> bool {
-        self.local_worker.as_ref().is_none_or(|worker| !worker.shard.has_endpoint_work())
+        self.local_workers.iter().all(|worker| !worker.shard.has_endpoint_work())
             && self.shards.iter().skip(LOCAL_SHARD + 1).all(|shard| shard.notifier.is_sleeping())
     }
 
@@ -67,6 +74,12 @@ impl WorkerPool {
     pub fn has_stalled_worker(&self, now: Timestamp) -> bool {
         let min_start = now.as_micros().saturating_sub(STALLED_STEP_MICROS);
         self.shards.iter().any(|shard| (1..min_start).contains(&shard.step_started_at.load(Relaxed)))
+    }
+
+    /// Returns whether every worker has had the input that was readable shortly before `time`.
+    pub fn has_read_input(&self, time: Timestamp) -> bool {
+        let shards = self.shards.iter().zip(&self.session_counts).skip(SUPPLIER_SHARD);
+        shards.filter(|(_, count)| **count > 0).all(|(shard, _)| shard.has_read_input(time))
     }
 
     pub fn get_thread_count(&self) -> usize {
@@ -103,8 +116,9 @@ impl WorkerPool {
             busy_duration: shard.busy_duration.get(),
             backlog_duration: Duration::from_micros(shard.backlog_micros.load(Relaxed)),
         }));
-        let serial_duration = workers.remove(CORE_SHARD).busy_duration.saturating_sub(core_output_duration);
-        workers.resize(workers.len().max(1), WorkerSample::default());
+        workers.resize(workers.len().max(LOCAL_SHARD + 1), WorkerSample::default());
+        let serial_duration = workers.drain(..LOCAL_SHARD).map(|shard| shard.busy_duration).sum::<Duration>();
+        let serial_duration = serial_duration.saturating_sub(core_output_duration);
         workers[0].busy_duration += core_output_duration;
         let (is_moving, old_thread_count) =
             (self.shards.iter().any(|shard| shard.is_moving()), self.balancer.get_thread_count());
@@ -115,7 +129,7 @@ impl WorkerPool {
         );
         if let Err(error) = self.start_workers(shared, poller) {
             log_limited!(warn, 1, %error, "cannot start a worker thread");
-            self.balancer.limit_thread_count((self.shards.len() - LOCAL_SHARD).max(1));
+            self.balancer.limit_thread_count(self.shards.len().saturating_sub(LOCAL_SHARD).max(1));
         }
         if self.is_active() {
             shared.protocol_core.store(get_current_core().unwrap_or(usize::MAX), Relaxed);
@@ -129,12 +143,12 @@ impl WorkerPool {
     fn start_workers(&mut self, shared: &Arc<SharedState>, poller: &Poller) -> io::Result<()> {
         let thread_count = self.balancer.get_thread_count();
         while thread_count > 1 && self.shards.len() < LOCAL_SHARD + thread_count {
-            let own_poller = self.local_worker.as_ref().map(|_| Poller::new()).transpose()?;
+            let own_poller = (self.shards.len() > LOCAL_SHARD).then(Poller::new).transpose()?;
             let worker = Worker::new(Shard::new(self.shards.len(), own_poller.as_ref().unwrap_or(poller))?);
             let handle = worker.shard.handle.clone();
             match own_poller {
                 Some(poller) => worker.spawn(poller, shared.clone())?,
-                None => self.local_worker = Some(worker),
+                None => self.local_workers.push(worker),
             }
             shared.run_section(shared.lock.lock_exclusive(), |state, now| {
                 state.add_worker(now, handle.clone());
@@ -157,16 +171,22 @@ impl WorkerPool {
             return used_shards
                 .for_each(|index| order_move(index, Selection::All, CORE_SHARD..=CORE_SHARD, false));
         }
-        // The commit of a record is cheapest on the thread that has received it.
+        let other_shards = LOCAL_SHARD + 1..=LOCAL_SHARD + thread_count - 1;
         if self.session_counts[CORE_SHARD] > 0 {
-            order_move(CORE_SHARD, Selection::Suppliers, LOCAL_SHARD..=LOCAL_SHARD, true);
-            return order_move(CORE_SHARD, Selection::All, LOCAL_SHARD + 1..=thread_count, true);
+            order_move(CORE_SHARD, Selection::Suppliers, SUPPLIER_SHARD..=SUPPLIER_SHARD, true);
+            return order_move(CORE_SHARD, Selection::All, other_shards, true);
         }
-        if now >= self.next_review_at && self.balancer.has_protocol_capacity() {
+        if now >= self.next_review_at {
             self.next_review_at = now + REVIEW_INTERVAL;
-            let used_shards = used_shards.filter(|index| *index > LOCAL_SHARD);
-            used_shards
-                .for_each(|index| order_move(index, Selection::Suppliers, LOCAL_SHARD..=LOCAL_SHARD, false));
+            order_move(SUPPLIER_SHARD, Selection::Readers, other_shards.clone(), false);
+            let serial_load = self.balancer.get_serial_load();
+            if serial_load > SERIAL_LOADS.end {
+                order_move(SUPPLIER_SHARD, Selection::Fraction(SHED_SUPPLIER_FRACTION), other_shards, false);
+            } else if serial_load < SERIAL_LOADS.start {
+                for index in used_shards.filter(|index| *index > SUPPLIER_SHARD) {
+                    order_move(index, Selection::Suppliers, SUPPLIER_SHARD..=SUPPLIER_SHARD, false);
+                }
+            }
         }
         for Move { source, target, fraction, is_urgent } in
             self.balancer.plan_moves(&self.session_counts[LOCAL_SHARD..])

@@ -25,6 +25,7 @@ use trackmesh_proto::{SessionId, Timestamp};
 use trackmesh_transport::Connection;
 
 pub(super) use self::moves::{MoveOrder, Selection};
+pub(super) use self::round::MAX_BARRIER_AGE;
 use self::round::Phase;
 use super::ClosedSession;
 use super::lock::DurationCounter;
@@ -60,6 +61,8 @@ pub(super) struct ShardHandle {
     pub backlog_micros: AtomicU64,
     /// The time that its thread has spent on it.
     pub busy_duration: DurationCounter,
+    /// When the last barrier that has passed was queued, in microseconds.
+    barrier_micros: AtomicU64,
     /// The orders that [`Self::order_move`] has sent, and that are not complete.
     pending_order_count: AtomicUsize,
 }
@@ -159,7 +162,10 @@ pub(super) struct Shard {
     pub output_duration: Duration,
     /// When the endpoint had last received the input of every readable socket.
     barrier_passed_at: Timestamp,
-    is_barrier_pending: bool,
+    /// When the barrier that has yet to pass was queued.
+    pending_barrier: Option<Timestamp>,
+    /// False while the timers depend on input that other shards have yet to read.
+    pub may_run_timers: bool,
     /// The selected sessions, each with its next shard, and the number of orders that they complete.
     moves: VecDeque<(SessionId, usize)>,
     order_count: usize,
@@ -183,6 +189,7 @@ impl Shard {
                 has_work,
                 step_started_at: AtomicU64::new(0),
                 backlog_micros: AtomicU64::new(0),
+                barrier_micros: AtomicU64::new(0),
                 busy_duration,
                 pending_order_count,
             }),
@@ -200,7 +207,8 @@ impl Shard {
             phase_batch_count: 0,
             output_duration: Duration::ZERO,
             barrier_passed_at: Timestamp::ZERO,
-            is_barrier_pending: false,
+            pending_barrier: None,
+            may_run_timers: true,
             moves,
             order_count: 0,
             is_move_urgent: false,

@@ -29,10 +29,12 @@ pub struct MoveOrder {
 #[derive(Clone, Copy, Debug)]
 pub enum Selection {
     All,
-    /// Sessions that make this share of the shard's load. Suppliers are the last to be selected.
+    /// Sessions that make this share of the shard's load.
     Fraction(f64),
     /// The sessions that mainly supply records.
     Suppliers,
+    /// The sessions that mainly read them.
+    Readers,
 }
 
 impl ShardHandle {
@@ -60,19 +62,17 @@ impl Shard {
             _ => u64::MAX,
         };
         let mut targets = targets.cycle();
-        for is_supplier in [false, true] {
-            for (id, entry) in self.entries.iter_mut().filter(|(_, entry)| !entry.is_selected) {
-                let cost = entry.socket.cost.get_cost(now);
-                entry.is_selected = entry.socket.cost.is_supplier(now) == is_supplier
-                    && match selection {
-                        Selection::All => true,
-                        Selection::Fraction(_) => cost <= remaining_cost && now >= entry.next_move_at,
-                        Selection::Suppliers => is_supplier,
-                    };
-                if entry.is_selected {
-                    remaining_cost -= cost;
-                    self.moves.push_back((*id, targets.next().expect("`targets` is not empty")));
-                }
+        for (id, entry) in self.entries.iter_mut().filter(|(_, entry)| !entry.is_selected) {
+            let cost = entry.socket.cost.get_cost(now);
+            entry.is_selected = match selection {
+                Selection::All => true,
+                Selection::Fraction(_) => cost <= remaining_cost && now >= entry.next_move_at,
+                Selection::Suppliers => entry.socket.cost.is_supplier(now),
+                Selection::Readers => entry.socket.cost.is_reader(now),
+            };
+            if entry.is_selected {
+                remaining_cost -= cost;
+                self.moves.push_back((*id, targets.next().expect("`targets` is not empty")));
             }
         }
         self.order_count += 1;

@@ -19,7 +19,7 @@ const BATCHES_PER_CALL: usize = 32;
 const OUTPUT_BYTES_PER_CALL: usize = 128 * 1024;
 /// Timers wait for a barrier that is this late, so that a stalled thread does not blame the peers whose input it has
 /// not read (L2).
-const MAX_BARRIER_AGE: Duration = Duration::from_millis(100);
+pub const MAX_BARRIER_AGE: Duration = Duration::from_millis(100);
 /// A session that has just moved stays for this long after its first turn, unless all of its shard move.
 const MIN_MOVE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -53,7 +53,10 @@ impl Shard {
                     }
                 }
                 Phase::Timers => {
-                    if now < self.barrier_passed_at + MAX_BARRIER_AGE && endpoint.poll_timeout() <= now {
+                    if self.may_run_timers
+                        && now < self.barrier_passed_at + MAX_BARRIER_AGE
+                        && endpoint.poll_timeout() <= now
+                    {
                         endpoint.handle_timeout(now);
                         now = read_clock();
                     }
@@ -121,7 +124,12 @@ impl Shard {
                 id,
                 CloseReason::new(CloseCode::ConnectionLost, error.to_string()),
             ),
-            Input::Barrier => (self.barrier_passed_at, self.is_barrier_pending) = (now, false),
+            Input::Barrier => {
+                self.barrier_passed_at = now;
+                self.handle
+                    .barrier_micros
+                    .store(self.pending_barrier.take().unwrap_or(now).as_micros(), Relaxed);
+            }
         });
         let Some(id) = session else { return has_input };
         self.collect_writable_sessions(now, endpoint);

@@ -1,6 +1,7 @@
 //! The system calls and the cryptography of a shard.
 
 use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use mio::event::Event;
@@ -10,7 +11,7 @@ use trackmesh_proto::{SessionId, Timestamp};
 use trackmesh_transport::{ReadStatus, read_clock};
 
 use super::round::Phase;
-use super::{Command, Entry, Input, Shard, Socket, Task};
+use super::{Command, Entry, Input, Shard, ShardHandle, Socket, Task};
 use crate::io::turn_queue::Priority;
 
 /// Far less than the large writes of a round, so that a relay does not read more video than it can forward.
@@ -21,6 +22,14 @@ const MAX_UNWRITTEN_CALL_COUNT: usize = 4;
 /// Each takes about 2 µs.
 const COMMANDS_PER_CALL: usize = 256;
 const BARRIER_INTERVAL: Duration = Duration::from_millis(25);
+
+impl ShardHandle {
+    /// Returns whether its endpoint has had the input that was readable shortly before `time`.
+    pub fn has_read_input(&self, time: Timestamp) -> bool {
+        time <= Timestamp::from_micros(self.barrier_micros.load(Relaxed)) + 2 * BARRIER_INTERVAL
+            || self.notifier.is_sleeping()
+    }
+}
 
 impl Shard {
     /// Queues the socket of `event`, if it is in this shard.
@@ -42,8 +51,8 @@ impl Shard {
             let Some(command) = self.handle.commands.pop() else { break };
             self.execute_command(now, command);
         }
-        if now >= self.barrier_passed_at + BARRIER_INTERVAL && !self.is_barrier_pending {
-            self.is_barrier_pending = true;
+        if now >= self.barrier_passed_at + BARRIER_INTERVAL && self.pending_barrier.is_none() {
+            self.pending_barrier = Some(now);
             self.transfer_queue.push(Task::Barrier, Priority::Normal);
         }
         for _ in 0..READS_PER_ROUND {
