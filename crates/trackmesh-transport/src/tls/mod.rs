@@ -2,6 +2,7 @@
 //! intermediate copy (`journal/tls-records.md`).
 
 mod chain_cache;
+mod cipher;
 mod config;
 mod handshake;
 mod peer;

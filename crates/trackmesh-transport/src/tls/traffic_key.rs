@@ -1,13 +1,10 @@
 //! The protection of the records of one direction (RFC 8446, section 5.2).
-//!
-//! The cipher is that of aws-lc-rs, whose AES-GCM is twice as fast as ring's. It needs no random number, so the
-//! library never gathers the CPU jitter entropy that takes 50 ms.
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::{ConnectionTrafficSecrets, ContentType, Error, InvalidMessage, PeerMisbehaved};
 
+use super::cipher::{Algorithm, Cipher, Library, NONCE_BYTES, TAG_BYTES};
+
 pub(super) const HEADER_BYTES: usize = 5;
-const TAG_BYTES: usize = 16;
 pub(super) const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
 /// The longest record that a peer may send, with its header.
 pub(crate) const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_PLAINTEXT_BYTES + 256;
@@ -19,8 +16,8 @@ pub(super) fn parse_record_length(input: &[u8]) -> Option<usize> {
 }
 
 pub(super) struct TrafficKey {
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
+    cipher: Cipher,
+    iv: [u8; NONCE_BYTES],
     /// The records that this key has protected.
     pub record_count: u64,
 }
@@ -29,15 +26,13 @@ impl TrafficKey {
     /// The argument is a sequence number and a key, as rustls returns them.
     pub fn new((record_count, secrets): (u64, ConnectionTrafficSecrets)) -> Result<Self, Error> {
         let (algorithm, key, iv) = match &secrets {
-            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key, iv),
-            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key, iv),
-            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => (&aead::CHACHA20_POLY1305, key, iv),
+            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (Algorithm::Aes128Gcm, key, iv),
+            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (Algorithm::Aes256Gcm, key, iv),
+            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => (Algorithm::Chacha20Poly1305, key, iv),
             _ => return Err(Error::General("the cipher is neither AES-GCM nor ChaCha20-Poly1305".into())),
         };
-        let key =
-            UnboundKey::new(algorithm, key.as_ref()).expect("rustls derives a key of the cipher's length");
         let iv = iv.as_ref().try_into().expect("a TLS 1.3 IV is as long as a nonce");
-        Ok(Self { key: LessSafeKey::new(key), iv, record_count })
+        Ok(Self { cipher: Cipher::new(Library::detect_fastest(), algorithm, key.as_ref()), iv, record_count })
     }
 
     /// Appends one record to `output`. `plaintext` has at most [`MAX_PLAINTEXT_BYTES`].
@@ -45,9 +40,7 @@ impl TrafficKey {
         let [high, low] = ((plaintext.len() + 1 + TAG_BYTES) as u16).to_be_bytes();
         let (header, nonce) = ([ContentType::ApplicationData.into(), 3, 3, high, low], self.take_nonce());
         output.extend_from_slice(&header);
-        self.key
-            .seal_out_of_place_append(nonce, Aad::from(header), plaintext, &[content_type.into()], output)
-            .expect("a record is within the cipher's length limit");
+        self.cipher.seal(nonce, &header, plaintext, content_type.into(), output);
     }
 
     /// Decrypts the complete `record` into the start of `output`, which is at least as long. Returns the type and
@@ -59,9 +52,9 @@ impl TrafficKey {
         }
         let (ciphertext, tag) = body.split_last_chunk::<TAG_BYTES>().ok_or(Error::DecryptError)?;
         let (plaintext, nonce) = (&mut output[..ciphertext.len()], self.take_nonce());
-        self.key
-            .open_separate_gather(nonce, Aad::from(header), ciphertext, tag, plaintext)
-            .map_err(|_| Error::DecryptError)?;
+        if !self.cipher.open(nonce, header, ciphertext, tag, plaintext) {
+            return Err(Error::DecryptError);
+        }
         if plaintext.len() > MAX_PLAINTEXT_BYTES + 1 {
             return Err(Error::PeerSentOversizedRecord);
         }
@@ -71,10 +64,10 @@ impl TrafficKey {
         Ok((plaintext[length].into(), length))
     }
 
-    fn take_nonce(&mut self) -> Nonce {
+    fn take_nonce(&mut self) -> [u8; NONCE_BYTES] {
         let mut nonce = self.iv;
         nonce[4..].iter_mut().zip(self.record_count.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
         self.record_count += 1;
-        Nonce::assume_unique_for_key(nonce)
+        nonce
     }
 }
