@@ -6,7 +6,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use super::buffer::{prefetch, prefetch_for_write};
-use super::reader::LogReader;
 use super::segment::{CachedRecord, Segment, SegmentWriter, Stamp, TrackStatus};
 use crate::limits::MAX_FRAGMENT_BYTES;
 use crate::slot::Slot;
@@ -82,15 +81,6 @@ impl Log {
             Some(newest) if newest.get_first_seq() <= seq => Some(newest),
             _ => Some(&self.segments[self.count_segments_through(seq).checked_sub(1)?].segment),
         }
-    }
-
-    /// Returns a reader at `seq`, if that record is cached or is the next of the live stream.
-    #[inline]
-    #[allow(dead_code, reason = "for readers on other threads (`journal/shared-logs.md`)")]
-    pub fn open_reader(&self, seq: Seq) -> Option<LogReader> {
-        let segment = self.find_segment(seq)?;
-        let mut reader = (seq <= segment.seqs().end).then(|| LogReader::new(segment.clone(), seq))?;
-        (reader.poll_record().err() != Some(super::reader::ReadStop::Detached)).then_some(reader)
     }
 
     #[inline]

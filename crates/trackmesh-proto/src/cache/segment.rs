@@ -40,7 +40,7 @@ pub(crate) struct Segment {
     status: AtomicU32,
     /// The slot of the session that has sent the latest live record. Only the writer uses it.
     supplier: AtomicU32,
-    /// Set once the live stream continues elsewhere. It is weak, so that a stale reader retains no later segment.
+    /// Set once the live stream continues elsewhere. An append follows it to the segments that await their commit.
     next: OnceLock<Weak<Segment>>,
 }
 
@@ -286,7 +286,7 @@ impl Segment {
         self.supplier.store(slot.0, Relaxed);
     }
 
-    /// Tells readers that the live stream continues in `next`, or if that is dangling, that they must ask the log.
+    /// Records that the live stream continues in `next`, or if that is dangling, that it cannot continue here.
     /// Only the first call has an effect.
     #[inline]
     pub(super) fn seal(&self, next: Weak<Self>) {
@@ -369,30 +369,12 @@ impl Segment {
         self.buffer.prefetch(offset, byte_count.min(MAX_PREFETCH_BYTES), index);
     }
 
-    /// Prefetches the records from `index`, whose bytes start at `offset`. Returns whether there are any.
-    #[inline]
-    pub(super) fn prefetch_records(&self, index: usize, offset: usize) -> bool {
-        // The writer is about to modify the lines after the published bytes.
-        let byte_count = (self.buffer.load_counts().0 - offset).min(MAX_PREFETCH_BYTES);
-        if byte_count > 0 {
-            self.buffer.prefetch(offset, byte_count, index);
-        }
-        byte_count > 0
-    }
-
     #[inline]
     pub(super) fn can_append(&self, seq: Seq, record: &Record<'_>, arrival: Timestamp) -> bool {
         self.seqs().end == seq
             && !matches!(record.kind, RecordKind::End { .. })
             && self.count_used_bytes() + count_stored_bytes(record) <= self.buffer.capacity()
             && arrival < self.first_arrival + MAX_DURATION
-    }
-
-    /// Returns the offset of the record with `index`, which is at most the number of records.
-    #[inline]
-    pub(super) fn get_offset(&self, index: usize) -> u16 {
-        let Contents { bytes, entries } = self.buffer.load_contents();
-        entries[..entries.len() - index].last().map_or(bytes.len() as u16, |entry| entry.offset)
     }
 
     #[inline]
@@ -425,7 +407,9 @@ impl<'a> CachedRecord<'a> {
     /// Prefetches the first cache lines from the start of this record.
     #[inline]
     pub fn prefetch_bytes(self) {
-        self.segment.prefetch_records(0, self.get_entry().offset.into());
+        // The writer is about to modify the lines after the published bytes.
+        let offset = usize::from(self.get_entry().offset);
+        self.segment.buffer.prefetch(offset, (self.bytes.len() - offset).min(MAX_PREFETCH_BYTES), 0);
     }
 
     /// Returns `byte_count` bytes from the start of this record, which are those of a run from [`Self::get_run`].
@@ -446,7 +430,6 @@ impl<'a> CachedRecord<'a> {
     }
 
     #[inline]
-    #[allow(dead_code, reason = "for readers on other threads (`journal/shared-logs.md`)")]
     pub fn get_status(self) -> TrackStatus {
         self.segment.get_status()
     }

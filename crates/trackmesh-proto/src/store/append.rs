@@ -1,7 +1,7 @@
 //! The short path for a chunk that continues a track's live stream, in two phases (`journal/ingest.md`).
 //!
-//! 1. [`Appender::append_chunk`] needs only a shared reference to the store. It publishes the records to every
-//!    [`crate::cache::LogReader`], and changes no field of a [`Track`].
+//! 1. [`Appender::append_chunk`] needs only a shared reference to the store. It publishes the records to the log's
+//!    readers, and changes no field of a [`Track`].
 //! 2. [`TrackStore::commit_append`] updates those fields. It must precede any other change of the store.
 //!
 //! Between the phases, each track is consistent with its state before the first, and its log may have later records.
@@ -328,7 +328,7 @@ impl Track {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cache::{MAX_SEGMENT_BYTES, ReadStop};
+    use crate::cache::MAX_SEGMENT_BYTES;
     use crate::context::Context;
     use crate::wire::{Announce, JoinPoint, Record, RecordKind};
     use crate::{Alias, Epoch, Limits, Scope, Timers};
@@ -371,14 +371,9 @@ mod tests {
 
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                let mut reader = store[id].log.open_reader(Seq(0)).unwrap();
-                while let seq = reader.get_seq()
-                    && seq < END_SEQ
-                {
-                    match reader.poll_record().map(|record| record.decode() == build_record(seq.0)) {
-                        Ok(true) => reader.advance(1),
-                        result => assert_eq!(result, Err(ReadStop::AtHead)),
-                    }
+                // A segment that awaits its commit is not in the log, and the first has room for this record.
+                while !store[id].log.get(Seq(1)).is_some_and(|record| record.decode() == build_record(1)) {
+                    std::thread::yield_now();
                 }
             });
             assert!((1..END_SEQ.0).all(|seq| append_record(&store, id, SUPPLIER, seq)));
