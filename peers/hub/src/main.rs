@@ -68,6 +68,9 @@ struct Options {
     /// The hub's age at the first step; its cache grows for the first 10 s
     #[arg(long, value_parser = humantime::parse_duration, default_value = "13s")]
     warm_up: Duration,
+    /// The time within which the new viewers of a step arrive
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "1s")]
+    ramp: Duration,
     /// The seed of the first round
     #[arg(long, default_value_t = 1)]
     seed: u64,

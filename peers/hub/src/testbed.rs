@@ -26,7 +26,6 @@ const MAX_PUBLISHER_COUNT: usize = 24;
 const FIRST_FRAME_MICROS: u32 = 500_000;
 /// A relay sends `SYNCED` 1.5 s after its start.
 const STARTUP_DURATION: Duration = Duration::from_millis(1600);
-const RAMP_DURATION: Duration = Duration::from_secs(1);
 /// Follows the arrival of the last viewer.
 const SETTLE_DURATION: Duration = Duration::from_millis(500);
 
@@ -75,19 +74,19 @@ impl<'a> Testbed<'a> {
             driver.add_neighbour(Neighbour::new(&catalog, session, options.neighbours, generator.u64(..)));
         }
         sleep(STARTUP_DURATION.saturating_sub(start.elapsed()));
-        driver.set_viewer_count(viewer_count, RAMP_DURATION);
+        driver.set_viewer_count(viewer_count, options.ramp);
         sleep(options.warm_up.saturating_sub(start.elapsed()));
         Ok(Self { hub, driver, options, cores })
     }
 
     pub fn set_viewer_count(&self, viewer_count: usize) {
-        self.driver.set_viewer_count(viewer_count, RAMP_DURATION);
+        self.driver.set_viewer_count(viewer_count, self.options.ramp);
     }
 
     /// Returns once the hub has had `viewer_count` for [`SETTLE_DURATION`].
     pub fn change_load(&self, viewer_count: usize) {
         self.set_viewer_count(viewer_count);
-        sleep(RAMP_DURATION + SETTLE_DURATION);
+        sleep(self.options.ramp + SETTLE_DURATION);
     }
 
     /// Returns the statistics since the previous call. A violation or the hub's exit is an error.
