@@ -218,8 +218,10 @@ impl Balancer {
                     |left: &usize, right: &usize| self.get_load(*left).total_cmp(&self.get_load(*right));
                 let target = (0..self.thread_count).min_by(compare_loads).expect("there is a thread");
                 let [source_load, target_load] = [source, target].map(|index| self.get_load(index));
+                // Where one thread has the excess, each of the others is only slightly below the mean.
+                let max_load = (mean_load - target_load).max(MIN_MOVED_RATIO * mean_load);
                 let movable_load = self.workers[source].lasting_load;
-                let load = (source_load - mean_load).min(mean_load - target_load).min(movable_load);
+                let load = (source_load - mean_load).min(max_load).min(movable_load);
                 let fraction = match is_unused {
                     true => 1.0,
                     false if load >= MIN_MOVED_RATIO * mean_load => load / movable_load,
