@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt::Arguments;
 use std::ops::RangeInclusive;
 
-use trackmesh_trace::{Micros, Publication, to_milliseconds};
+use trackmesh_trace::{Micros, Publication, SECOND, to_milliseconds};
 
 use super::completeness::{check_completeness, list_violations};
 use super::context::Context;
@@ -144,7 +144,7 @@ impl TrackState {
     pub fn interrupt_delivery(&mut self, oracle: &Oracle, context: &mut Context) {
         self.check_silence(oracle, context, context.now);
         self.silent_since = Micros::MAX;
-        self.begin_interruption();
+        self.begin_interruption(oracle);
     }
 
     /// Checks the order of a frame of the current epoch, whose payload is already verified.
@@ -229,7 +229,7 @@ impl TrackState {
         self.check_silence(oracle, context, context.now);
         if reason == EndReason::Lost {
             context.report.lost_track_count += 1;
-            self.begin_interruption();
+            self.begin_interruption(oracle);
         } else if reason == EndReason::Finished {
             self.end_interruption(oracle, context, context.now);
         }
@@ -259,12 +259,17 @@ impl TrackState {
         }
     }
 
-    fn begin_interruption(&mut self) {
-        if let Delivery::Starting(Start { started_at: since, .. })
-        | Delivery::Running(Cursor { advanced_at: since, .. }) = self.delivery
-        {
-            self.interrupted_since.get_or_insert(since);
-        }
+    /// A track with a frame every 25 s has not stalled for that long when the next arrives on time.
+    fn begin_interruption(&mut self, oracle: &Oracle) {
+        let since = match self.delivery {
+            Delivery::Idle => return,
+            Delivery::Starting(start) => start.started_at,
+            Delivery::Running(cursor) => {
+                let due = oracle.trace.publications[cursor.publication].get_frame_time(cursor.next_frame);
+                cursor.advanced_at.max(due.saturating_sub(SECOND))
+            }
+        };
+        self.interrupted_since.get_or_insert(since);
     }
 
     #[inline]

@@ -36,6 +36,15 @@ fn counts_nothing_for_complete_delivery() {
 }
 
 #[test]
+fn interruption_of_a_sparse_track_starts_a_second_before_its_next_frame_is_due() {
+    let mut publish = create_publish(0, "main", "/sparse/score");
+    (publish["fps"], publish["group_frames"]) = (json!(0.04), json!(1));
+    let history = History::new(create_checker(&[publish])).edit_interest(&["/sparse"]).start_track(1, 0);
+    let history = history.receive_frames(0..1).wait_until(6_000).interrupt_track().receive_frames(1..2);
+    assert_eq!(history.build_report().interruption_ms.max, 1_001.0);
+}
+
+#[test]
 fn measures_interruption_to_next_frame() {
     let report =
         interrupt_until(9_000).interrupt_track().wait_until(9_500).receive_remainder(5).assert_kinds(&[]);
