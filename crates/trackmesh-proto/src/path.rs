@@ -144,11 +144,27 @@ impl Path {
     }
 }
 
+/// Returns true for most paths on the wire, and only for those that need no normalisation. The loop has no branch, so
+/// the compiler vectorises it.
+fn is_canonical_ascii(text: &[u8]) -> bool {
+    let [b'/', .., b'0'..=b'~'] = text else { return false };
+    let (mut is_irregular, mut depth) = (text.len() > MAX_PATH_BYTES, 0_u16);
+    for (previous, byte) in text.iter().zip(&text[1..]) {
+        let is_segment_start = *previous == b'/';
+        is_irregular |= !matches!(byte, b' '..=b'~') | is_segment_start & matches!(byte, b'.' | b'/');
+        depth = depth.wrapping_add(is_segment_start.into());
+    }
+    !is_irregular && usize::from(depth) <= MAX_PATH_DEPTH
+}
+
 impl FromStr for Path {
     type Err = PathError;
 
     /// Accepts a missing leading slash and one trailing slash, and normalises to NFC.
     fn from_str(text: &str) -> Result<Self, PathError> {
+        if is_canonical_ascii(text.as_bytes()) {
+            return Ok(Self::from_parts([text, "/"]));
+        }
         match text {
             "" => return Err(PathError::Empty),
             "/" => return Ok(Self::root()),

@@ -80,7 +80,7 @@ impl Responder {
         let denial = self.policy.denial.as_ref().filter(|denial| denial.origin.is_none());
         if self.policy.reports_denials
             && (denial.is_some_and(|denial| denial.prefixes.covers(path))
-                || store.find(path, epoch).is_some_and(|id| store[id].is_denied))
+                || store.is_epoch_denied(path, epoch))
         {
             context.try_send_message(
                 self.slot,

@@ -378,8 +378,7 @@ impl Responder {
     }
 
     /// Drops the responder of a closed session.
-    pub fn free(mut self, context: &mut Context) {
-        self.resume_cursors.clear(context);
+    pub fn free(self, context: &mut Context) {
         context.free_in_slices(self.state.into_prefixes());
     }
 

@@ -1,9 +1,10 @@
 //! The peer's resume cursors (D4). They only save bandwidth, so dropping one is safe.
 
-use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
 use super::Responder;
 use crate::budget::SLICE_LENGTH;
+use crate::collections::ShardedMap;
 use crate::context::Context;
 use crate::store::Track;
 use crate::wire::Resume;
@@ -13,7 +14,9 @@ const ENTRY_OVERHEAD_BYTES: usize = 80;
 
 #[derive(Debug, Default)]
 pub(super) struct ResumeCursors {
-    cursors: BTreeMap<(Epoch, Path), ResumeCursor>,
+    /// By epoch and the hash of the path. A collision would cost the peer a fetch or some duplicates.
+    cursors: ShardedMap<(Epoch, u64), ResumeCursor>,
+    path_hasher: foldhash::quality::RandomState,
     /// The first of those that no edit has followed yet.
     new_cursors: Vec<Resume>,
     byte_count: usize,
@@ -31,38 +34,44 @@ impl ResumeCursors {
     /// A table that holds `max_bytes` is emptied first.
     pub fn insert(&mut self, context: &mut Context, resume: Resume, max_bytes: usize) {
         if self.byte_count >= max_bytes {
-            self.clear(context);
+            self.clear();
         }
-        if resume.is_required && self.new_cursors.len() < SLICE_LENGTH {
-            self.new_cursors.push(resume.clone());
+        let required_until = context.now + context.timers.get_pending_timeout() * resume.is_required.into();
+        let (key, cursor) =
+            (self.compute_key(resume.epoch, &resume.path), ResumeCursor { seq: resume.seq, required_until });
+        if let Some(previous) = self.cursors.get_mut(&key) {
+            // The peer's own cursor may follow a later one that it has passed on.
+            *previous = cursor.max(*previous);
+        } else {
+            self.cursors.insert(key, cursor);
+            self.byte_count += ENTRY_OVERHEAD_BYTES + resume.path.as_str().len();
         }
-        let Resume { path, epoch, seq, is_required } = resume;
-        let cursor = self.cursors.entry((epoch, path)).or_insert_with_key(|(_, path)| {
-            self.byte_count += ENTRY_OVERHEAD_BYTES + path.as_str().len();
-            ResumeCursor::default()
-        });
-        let required_until = context.now + context.timers.get_pending_timeout() * is_required.into();
-        // The peer's own cursor may follow a later one that it has passed on.
-        *cursor = ResumeCursor { seq, required_until }.max(*cursor);
         self.last_insert_at = context.now;
+        if resume.is_required && self.new_cursors.len() < SLICE_LENGTH {
+            self.new_cursors.push(resume);
+        }
     }
 
     pub fn remove(&mut self, track: &Track) -> Option<ResumeCursor> {
         if self.cursors.is_empty() {
             return None;
         }
-        let cursor = self.cursors.remove(&(track.epoch, track.path.clone()))?;
-        self.byte_count -= ENTRY_OVERHEAD_BYTES + track.path.as_str().len();
+        let cursor = self.cursors.remove(&self.compute_key(track.epoch, &track.path))?;
+        self.byte_count = self.byte_count.saturating_sub(ENTRY_OVERHEAD_BYTES + track.path.as_str().len());
         Some(cursor)
     }
 
-    pub fn clear(&mut self, context: &mut Context) {
-        context.free_in_slices(std::mem::take(self).cursors.into_iter());
+    fn compute_key(&self, epoch: Epoch, path: &Path) -> (Epoch, u64) {
+        (epoch, self.path_hasher.hash_one(path))
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::default();
     }
 
     pub fn expire(&mut self, context: &mut Context) {
         if context.now >= self.last_insert_at + context.timers.retention {
-            self.clear(context);
+            self.clear();
         }
     }
 }

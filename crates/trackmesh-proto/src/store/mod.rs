@@ -86,6 +86,8 @@ pub(crate) struct TrackStore {
     sought_ends: BTreeMap<TrackId, Seq>,
     evictor: Evictor,
     fetch_budget: FetchBudget,
+    /// Whether any track has ever had `is_denied`.
+    has_denied_tracks: bool,
     /// The next track that the sweep visits.
     sweep_index: usize,
 }
@@ -105,6 +107,7 @@ impl TrackStore {
             recent_chunks: RecentChunks::default(),
             cache_bytes,
             carried_track_count: 0,
+            has_denied_tracks: false,
             withdrawn_gaps,
             group_indexes: ShardedMap::default(),
             first_allowed_to_clients: BTreeMap::new(),
@@ -327,7 +330,13 @@ impl TrackStore {
     pub fn observe_denial(&mut self, path: &crate::Path, epoch: crate::Epoch, is_denied: bool) {
         if let Some(id) = self.find(path, epoch) {
             self.tracks[id.index()].is_denied = is_denied;
+            self.has_denied_tracks |= is_denied;
         }
+    }
+
+    /// Returns whether an upstream has denied the track. It is called for each resume cursor.
+    pub fn is_epoch_denied(&self, path: &crate::Path, epoch: crate::Epoch) -> bool {
+        self.has_denied_tracks && self.find(path, epoch).is_some_and(|id| self[id].is_denied)
     }
 
     /// Undoes [`Self::observe_inbound_route`] for all sessions but those of the `remaining` tracks.
