@@ -246,7 +246,9 @@ impl<R: Role> Engine<R> {
             message => {
                 self.node.context.statistics.add(Counter::ControlBytesReceived, length as u64);
                 self.node.sessions[Slot::from(id)].control_bytes_read += length as u64;
-                self.node.context.budget.spend(Work::Change, 1);
+                // A failover sends thousands of these, and a join's edit may wait behind them.
+                let is_resume = matches!(message, Message::Track(TrackMessage::Resume(_)));
+                self.node.context.budget.spend(if is_resume { Work::Visit } else { Work::Change }, 1);
                 self.handle_control(id, message)?;
             }
         }

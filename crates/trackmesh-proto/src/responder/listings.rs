@@ -11,16 +11,26 @@ use crate::interest::InterestSet;
 use crate::store::{TrackId, TrackKey, TrackStore, to_key_range};
 use crate::{Path, Prefix, PrefixSet, Scope};
 
+/// A shorter round is no longer than the search for a recent listing.
+const MIN_OVERTAKEN_LISTINGS: usize = 8;
+/// Exceeds the joins of one link within one round trip through a busy upstream.
+const MAX_RECENT_LISTINGS: usize = 32;
+
 pub(super) type ScopedPrefix = (Scope, Prefix);
 
 /// The pending route changes of one session. Each prefix that awaits `SYNCED` has a listing. They
-/// are served in round-robin order, so that a small listing does not wait behind a large one.
+/// are served in round-robin order, so that a small listing does not wait behind a large one. Every other slice is for
+/// one of the newest, so that a join does not wait behind the hundreds of a failover either.
 #[derive(Debug, Default)]
 pub(super) struct Listings {
     by_prefix: BTreeMap<ScopedPrefix, Box<Listing>>,
     /// The listings that have output.
     runnable: BTreeSet<ScopedPrefix>,
     last_served: Option<ScopedPrefix>,
+    /// The newest listings, oldest first.
+    recent: VecDeque<ScopedPrefix>,
+    /// Where the round continues, while `last_served` is one of `recent` that has gone ahead of its turn.
+    round_position: Option<ScopedPrefix>,
     /// Tracks that may need a withdrawal, or an announcement within a synced prefix.
     changed_tracks: BTreeSet<TrackId>,
     /// The parts of the track index that unfinished listings have examined, and that have been covered since.
@@ -64,9 +74,12 @@ impl Listings {
     pub fn remove(&mut self, key: &ScopedPrefix) {
         self.by_prefix.remove(key);
         self.runnable.remove(key);
+        if let Some(index) = self.recent.iter().rposition(|other| other == key) {
+            self.recent.remove(index);
+        }
         if self.by_prefix.is_empty() {
             // An empty tree keeps its root, which would have left the CPU cache by the next edit.
-            (self.by_prefix, self.runnable, self.examined_keys) = Default::default();
+            (self.by_prefix, self.runnable, self.recent, self.examined_keys) = Default::default();
         }
     }
 
@@ -102,6 +115,10 @@ impl Listings {
             let keys = Some(to_key_range(key.1.to_range()));
             let is_partly_examined = self.is_partly_examined(&key);
             self.runnable.insert(key.clone());
+            if self.by_prefix.len() >= MIN_OVERTAKEN_LISTINGS {
+                self.recent.drain(..(self.recent.len() + 1).saturating_sub(MAX_RECENT_LISTINGS));
+                self.recent.push_back(key.clone());
+            }
             self.by_prefix.entry(key).or_insert(Box::new(Listing {
                 keys,
                 new_tracks: BTreeSet::new(),
@@ -143,13 +160,11 @@ impl Listings {
     /// Starts a slice unless one is in progress: some changed tracks, and some of the next listing.
     /// Returns the number of synced prefixes and examined ranges that it has skipped.
     pub fn fill_slice(&mut self, store: &TrackStore, synced: &InterestSet) -> usize {
-        let (slice, mut skipped_count) = (&mut self.slice, 0);
-        if !slice.is_empty() {
+        if !self.slice.is_empty() {
             return 0;
         }
-        let start = self.last_served.take().map_or(Bound::Unbounded, Bound::Excluded);
-        self.last_served =
-            self.runnable.range((start, Bound::Unbounded)).next().or(self.runnable.first()).cloned();
+        self.last_served = self.select_listing();
+        let (slice, mut skipped_count) = (&mut self.slice, 0);
         if let Some(key) = &self.last_served {
             let listing = self.by_prefix.get_mut(key).expect("a runnable listing exists");
             // New tracks are known to be live, whereas the index may hold thousands that are not.
@@ -191,6 +206,19 @@ impl Listings {
         slice.extend(std::iter::from_fn(|| self.inherited_tracks.pop_first()).take(SLICE_LENGTH));
         store.prefetch_tracks(slice.make_contiguous());
         skipped_count
+    }
+
+    fn select_listing(&mut self) -> Option<ScopedPrefix> {
+        if self.round_position.is_none()
+            && self.last_served.is_some()
+            && let Some(key) = self.recent.iter().rfind(|key| self.runnable.contains(*key))
+        {
+            self.round_position = self.last_served.take();
+            return Some(key.clone());
+        }
+        let start =
+            self.round_position.take().or(self.last_served.take()).map_or(Bound::Unbounded, Bound::Excluded);
+        self.runnable.range((start, Bound::Unbounded)).next().or(self.runnable.first()).cloned()
     }
 
     /// Returns the prefix of the listing that the slice serves, if it still has one. It is in the interest set.

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
-use trackmesh_proto::wire::{Message, SessionMessage, TrackMessage};
+use trackmesh_proto::wire::{Announce, Message, SessionMessage, TrackMessage};
 use trackmesh_proto::{
-    Authorizer, ClientConfig, CloseCode, CloseReason, Credential, EditId, Endpoint, Event, Grant, PeerKind,
-    RelayConfig, RelayCore, SessionId, SessionOptions, SubscriberCore, Timestamp,
+    Alias, Authorizer, ClientConfig, CloseCode, CloseReason, Credential, EditId, Endpoint, Epoch, Event,
+    Grant, PeerKind, RelayConfig, RelayCore, Scope, SessionId, SessionOptions, SubscriberCore, Timestamp,
 };
 
 use crate::common::*;
@@ -47,6 +47,41 @@ fn routes_are_announced_between_consecutive_large_edits() {
         relay.poll_output(NOW, subscriber, &mut Vec::new(), MAX_BATCH_BYTES);
     }
     assert_at_most("edits before the announcement", relay.get_metrics().counters["edits_received"], 2);
+}
+
+/// The listings are served in the order of their prefixes, in which the join's is the last.
+#[test]
+fn join_is_announced_before_the_earlier_listings_of_its_session() {
+    const TRACK_COUNT: usize = 4_000;
+    let (mut relay, publisher) = create_origin();
+    let paths = Vec::from_iter((0..TRACK_COUNT).map(|index| format!("/b/{:03}/{index}", index / 20)));
+    let mut input = Vec::new();
+    for (path, alias) in paths.iter().map(String::as_str).chain(["/join"]).zip(1..) {
+        let announce = Announce::new(Scope::ANY, Alias(alias), parse_path(path), Epoch(alias));
+        TrackMessage::Announce(announce).encode(&mut input);
+    }
+    let handle_input = |relay: &mut RelayCore, session, input: &[u8]| {
+        relay.handle_input(NOW, session, input);
+        while relay.poll_timeout() == NOW {
+            relay.handle_timeout(NOW);
+        }
+    };
+    handle_input(&mut relay, publisher, &input);
+    let subscriber = open_session(&mut relay, PeerKind::Subscriber);
+    let prefixes = Vec::from_iter(paths.iter().step_by(20).map(|path| &path[..6]));
+    handle_input(
+        &mut relay,
+        subscriber,
+        &[encode_edit(1, &[], &prefixes), encode_edit(2, &[], &["/join"])].concat(),
+    );
+
+    let mut output = Vec::new();
+    while output.windows(5).filter(|window| window == b"/join").count() == 0 {
+        let length = output.len();
+        relay.poll_output(NOW, subscriber, &mut output, length + MAX_BATCH_BYTES);
+        assert!(output.len() > length, "`/join` is not announced");
+    }
+    assert_at_most("routes", relay.get_metrics().gauges["outbound_routes"], TRACK_COUNT as u64 / 10);
 }
 
 #[test]
