@@ -4,7 +4,7 @@ mod mesh;
 mod phase;
 
 use clap::{Parser, ValueEnum};
-use trackmesh_sim::{NodeId, World, millis};
+use trackmesh_sim::{HostConfig, NodeId, World, millis, seconds};
 use trackmesh_trace::generate::{Options, Scenario, generate_trace};
 
 use crate::mesh::Mesh;
@@ -53,6 +53,12 @@ struct Arguments {
     /// Seed of the workload and the simulator
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Gives each relay one core, and charges its computation to virtual time
+    #[arg(long)]
+    charge: bool,
+    /// Seconds of `tombstone_duration`. With a few, every origin is soon old enough for `EXPIRY`
+    #[arg(long)]
+    tombstone_duration: Option<u64>,
     /// Milliseconds by which the hub's power loss is delayed, to vary its phase to the heartbeats
     #[arg(long, default_value_t = 0)]
     power_loss_delay: u64,
@@ -78,7 +84,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         link_delay: true,
         ..Options::new(Scenario::MatchNight)
     })?;
-    let mut mesh = Mesh::new(&trace, arguments.seed);
+    let mut mesh = Mesh::new(&trace, arguments.seed, arguments.tombstone_duration.map(seconds));
+    for relay in Vec::from_iter(mesh.world.iter_relays().filter(|_| arguments.charge)) {
+        mesh.world.add_host(HostConfig { core_count: 1, cost_factor: 1.0 }, &[relay]);
+    }
     let hub = mesh.find_largest_hub();
 
     println!("{TABLE_HEADER}");

@@ -27,12 +27,13 @@ pub struct Mesh<'a> {
 }
 
 impl<'a> Mesh<'a> {
-    pub fn new(trace: &'a Trace, seed: u64) -> Self {
+    pub fn new(trace: &'a Trace, seed: u64, tombstone_duration: Option<Duration>) -> Self {
         let mut world = World::new(seed);
         world.set_call_meter(crate::phase::measure_call);
         world.enable_profiling();
         for relay in &trace.relays {
-            let config = RelayConfig::new(relay.id.parse().expect("generated relay ids are valid"));
+            let mut config = RelayConfig::new(relay.id.parse().expect("generated relay ids are valid"));
+            config.timers.tombstone_duration = tombstone_duration.unwrap_or(config.timers.tombstone_duration);
             world.add_node(NodeConfig::Relay(RelayConfig { transit_cost: relay.transit_cost, ..config }));
         }
         for link in &trace.links {

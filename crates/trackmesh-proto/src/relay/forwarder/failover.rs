@@ -4,6 +4,7 @@ use crate::InterestClass;
 use crate::OriginId;
 use crate::Prefix;
 use crate::Scope;
+use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::forwarder::Forwarder;
 use crate::relay::forwarder::ForwarderEvent;
@@ -45,6 +46,7 @@ impl Forwarder {
         }
         self.inbound_state.upstreams.set_next_hop(context, origin, router.get_upstream(origin));
         for class in self.inbound_state.upstreams.iter_classes() {
+            context.budget.spend(Work::Visit, (class != InterestClass::ALL_RECORDS).into());
             let target = self.select_upstream(router, origin, class);
             let (scope, InboundState { demand, upstreams, fan_in, .. }) =
                 (Scope::new(origin, class), &mut self.inbound_state);

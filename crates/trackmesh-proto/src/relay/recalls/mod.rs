@@ -395,6 +395,7 @@ impl Recalls {
         origin_tracks: &OriginTracks,
     ) {
         self.outages.send_gaps(node, forwarder, router);
+        self.send_expiries(&mut node.context, router);
         self.report_changed_origins(node, forwarder);
         self.resume_requests(&mut node.context);
         self.remove_obsolete_recalls(node, forwarder, router);

@@ -34,7 +34,8 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(20);
 pub(super) struct UpstreamSelector {
     classes: ClassSet,
     next_hops: BTreeMap<OriginId, Upstream>,
-    /// An origin without an entry is unreachable.
+    /// A scope of [`InterestClass::ALL_RECORDS`] without an entry is unreachable. Any other has no demand, and follows
+    /// `next_hops`, so a class costs nothing for the origins that do not use it.
     upstreams: HashMap<Scope, Upstream>,
     /// The closed sessions that `next_hops` and `upstreams` may name, until the router has updated every origin.
     closed_sessions: BTreeSet<SessionId>,
@@ -90,7 +91,31 @@ impl UpstreamSelector {
 
     #[inline]
     fn get_stored_upstream(&self, scope: Scope) -> Upstream {
-        self.upstreams.get(&scope).copied().unwrap_or(Upstream::Unreachable)
+        let find_next_hop = || {
+            let origin = scope.get_origin().filter(|_| scope.get_class() != InterestClass::ALL_RECORDS)?;
+            self.next_hops.get(&origin)
+        };
+        self.upstreams.get(&scope).or_else(find_next_hop).copied().unwrap_or(Upstream::Unreachable)
+    }
+
+    /// Gives a scope that has followed `next_hops` its own entry.
+    fn insert_scope(&mut self, scope: Scope) {
+        if scope.get_class() != InterestClass::ALL_RECORDS && !self.upstreams.contains_key(&scope) {
+            self.upstreams.insert(scope, self.get_stored_upstream(scope));
+            if let Some(slot) = self.get_slot(scope) {
+                self.previous.remove(&(scope, slot));
+                self.interests[slot].set_mode(scope, Some(Mode::Current));
+            }
+        }
+    }
+
+    /// Demand in another class keeps its entry, because it must notice the origin's return, which `next_hops` would hide.
+    fn remove_unreachable_scope(&mut self, demand: &Demand, scope: Scope) {
+        if self.upstreams.get(&scope) == Some(&Upstream::Unreachable)
+            && (scope.get_class() == InterestClass::ALL_RECORDS || demand.get(scope).len() == 0)
+        {
+            self.upstreams.remove(&scope);
+        }
     }
 
     /// Makes the scopes whose upstream is `session` pending, until [`Self::set_upstream`] has moved them.
@@ -118,7 +143,7 @@ impl UpstreamSelector {
         self.classes.iter()
     }
 
-    /// Records the router's choice for `origin`, which a class gets when it comes into use.
+    /// Records the router's choice for `origin`.
     pub fn set_next_hop(&mut self, context: &mut Context, origin: OriginId, upstream: Upstream) {
         let old_upstream = match upstream {
             Upstream::Unreachable => self.next_hops.remove(&origin),
@@ -144,16 +169,7 @@ impl UpstreamSelector {
 
     /// Returns whether `class` is new.
     pub fn add_class(&mut self, class: InterestClass) -> bool {
-        let is_new = self.classes.insert(class);
-        for (origin, upstream) in self.next_hops.iter().take_while(|_| is_new) {
-            self.upstreams.insert(Scope::new(*origin, class), *upstream);
-            if let Upstream::Session(session) = *upstream
-                && !self.closed_sessions.contains(&session)
-            {
-                self.interests[session.into()].set_mode(Scope::new(*origin, class), Some(Mode::Current));
-            }
-        }
-        is_new
+        self.classes.insert(class)
     }
 
     pub fn set_max_prefixes(&mut self, slot: Slot, max_prefixes: usize) {
@@ -201,6 +217,8 @@ impl UpstreamSelector {
 
     /// Schedules the edits that follow from a change of the demand for `origin` within `prefix`.
     pub fn mark_changed(&mut self, context: &mut Context, demand: &Demand, scope: Scope, prefix: &Prefix) {
+        self.insert_scope(scope);
+        self.remove_unreachable_scope(demand, scope);
         let previous_slots = self.previous.range(to_previous_keys(scope)).map(|(key, _)| key.1);
         for slot in self.get_slot(scope).into_iter().chain(previous_slots) {
             if self.interests[slot].mark_changed(demand.get(scope), scope, prefix) {
@@ -249,6 +267,7 @@ impl UpstreamSelector {
         if self.get_stored_upstream(scope) == upstream {
             return;
         }
+        self.insert_scope(scope);
         if let Some(slot) = self.get_slot(scope) {
             // `Pending` follows a session that has closed, or that a handover stops.
             let is_kept = upstream != Upstream::Pending && self.interests[slot].has_scope(scope);
@@ -257,10 +276,8 @@ impl UpstreamSelector {
             }
             self.set_mode(context, demand, scope, slot, is_kept.then_some(Mode::Previous));
         }
-        match upstream {
-            Upstream::Unreachable => self.upstreams.remove(&scope),
-            _ => self.upstreams.insert(scope, upstream),
-        };
+        self.upstreams.insert(scope, upstream);
+        self.remove_unreachable_scope(demand, scope);
         if let Some(slot) = self.get_slot(scope) {
             context.statistics.add(
                 Counter::PreviousUpstreamsPromoted,
@@ -324,5 +341,34 @@ impl UpstreamSelector {
         } else {
             self.previous.insert((scope, slot), previous);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::relay::demand::Change;
+    use crate::{Limits, Timers, Timestamp};
+
+    #[test]
+    fn new_class_has_state_only_for_the_origins_with_demand() {
+        let context = &mut Context::new(Timestamp::ZERO, Timers::default(), Limits::default());
+        let (mut selector, mut demand) = (UpstreamSelector::new(OriginId(1)), Demand::default());
+        let (upstream, class) =
+            (Upstream::Session(SessionId(0)), InterestClass::from_max_lag(Duration::ZERO));
+        selector.open_session(Slot(0));
+        (2..1_000).for_each(|origin| selector.set_next_hop(context, OriginId(origin), upstream));
+        let entry_count = selector.upstreams.len();
+        selector.add_class(class);
+        let scope = Scope::new(OriginId(2), class);
+        demand.apply_change(scope, &Prefix::root(), Change::Add);
+        selector.mark_changed(context, &demand, scope, &Prefix::root());
+
+        assert_eq!(selector.upstreams.len(), entry_count + 1);
+        assert_eq!(selector.get_upstream(Scope::new(OriginId(3), class)), upstream);
+        assert_eq!(
+            selector.build_edit(context, &demand, Slot(0), 0).map(|edit| edit.add),
+            Some(vec![Prefix::root()])
+        );
     }
 }

@@ -10,6 +10,7 @@ use crate::budget::Work;
 use crate::collections::PrefixIndex;
 use crate::context::Context;
 use crate::routing::Router;
+use crate::timer::Timer;
 use crate::wire::{Expiry, SessionMessage};
 use crate::{OriginId, Prefix, SessionId, Timestamp};
 
@@ -127,7 +128,7 @@ impl Recalls {
 
     /// The same for every origin. A hub, which has thousands, sends them to an edge only with the answers to its filter.
     pub fn send_histories(
-        &self,
+        &mut self,
         context: &mut Context,
         router: &Router,
         session: SessionId,
@@ -135,11 +136,32 @@ impl Recalls {
     ) {
         if router.is_edge() || !router.is_edge_session(session) {
             let failing_origins = router.list_origins_in_grace_period();
-            context.budget.spend(Work::Read, self.outages.histories.len());
+            let mut expired_origins = Vec::new();
             for (origin, history) in &self.outages.histories {
-                if history.may_have_messages(context, joins_partition) || failing_origins.contains(origin) {
+                if history.has_failure(context) || failing_origins.contains(origin) {
                     self.send_history(context, router, session, *origin, joins_partition);
+                } else if joins_partition && history.find_expiry_time(context).is_some() {
+                    expired_origins.push(*origin);
                 }
+            }
+            expired_origins.reverse();
+            self.outages.unsent_expiries.extend(joins_partition.then_some((session, expired_origins)));
+            self.send_expiries(context, router);
+            context.budget.spend(Work::Read, self.outages.histories.len());
+        }
+    }
+
+    /// Continues [`Self::send_histories`]. Every origin is older than `tombstone_duration` after a few minutes.
+    pub fn send_expiries(&mut self, context: &mut Context, router: &Router) {
+        while let Some(mut entry) = self.outages.unsent_expiries.first_entry() {
+            let session = *entry.key();
+            if !context.budget.has_capacity() && !entry.get().is_empty() {
+                return context.schedule_work(Timer::Recall);
+            } else if let Some(origin) = entry.get_mut().pop() {
+                context.budget.spend(Work::Visit, 2);
+                self.send_history(context, router, session, origin, true);
+            } else {
+                entry.remove();
             }
         }
     }

@@ -177,12 +177,9 @@ impl OriginHistory {
             && started_at < self.lifetime.end + FORGET_DELAY.max(context.timers.retention)
     }
 
-    /// Returns false if [`Self::iter_messages`] is empty outside the origin's grace period, as it is for most origins.
-    pub fn may_have_messages(&self, context: &Context, joins_partition: bool) -> bool {
-        !self.is_reachable()
-            || self.is_drained
-            || self.has_stopped(context)
-            || joins_partition && self.find_expiry_time(context).is_some()
+    /// Returns false if [`Self::iter_messages`] has at most the `EXPIRY` of old tombstones, outside the origin's grace period.
+    pub fn has_failure(&self, context: &Context) -> bool {
+        !self.is_reachable() || self.is_drained || self.has_stopped(context)
     }
 
     /// Iterates over the messages for a new neighbour. It needs `EXPIRY` only if it `joins_partition`.
@@ -217,7 +214,7 @@ impl OriginHistory {
     }
 
     /// Returns when the newest tombstone that may have expired was created.
-    fn find_expiry_time(&self, context: &Context) -> Option<Timestamp> {
+    pub fn find_expiry_time(&self, context: &Context) -> Option<Timestamp> {
         let time = self.get_last_contact(context).saturating_sub(context.timers.tombstone_duration);
         (time >= self.lifetime.start).then_some(time)
     }

@@ -45,6 +45,8 @@ pub(super) struct Outages {
     /// By relay id: the last process that has been a neighbour.
     incarnations: BTreeMap<String, OriginId>,
     reports: BTreeMap<SessionId, Report>,
+    /// For each new link: the origins whose `EXPIRY` it has yet to get, last first.
+    unsent_expiries: BTreeMap<SessionId, Vec<OriginId>>,
     isolation_reported_at: Timestamp,
 }
 
@@ -68,6 +70,7 @@ impl Outages {
 
     pub fn remove_session(&mut self, session: SessionId) {
         self.reports.remove(&session);
+        self.unsent_expiries.remove(&session);
     }
 
     /// Returns whether every subscriber has had the gap for the loss of `origin`, or is about to.
