@@ -55,6 +55,7 @@ pub struct Origin {
     pub is_degraded: bool,
     pub hold_down: HoldDownState,
     pub upstream: UpstreamState,
+    pub upstream_since: Timestamp,
     timer: Option<OriginTimer>,
     deadline: Timestamp,
 }
@@ -83,6 +84,7 @@ impl Origin {
             is_degraded: false,
             hold_down: HoldDownState::default(),
             upstream: UpstreamState::Unreachable,
+            upstream_since: Timestamp::ZERO,
             timer: None,
             deadline: Timestamp::MAX,
         }

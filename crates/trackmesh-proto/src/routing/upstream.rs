@@ -103,7 +103,7 @@ impl Router {
                     self.check_origin_id(now, origin);
                 }
                 self.origins.stop_timer(origin);
-                self.set_upstream(origin, UpstreamState::Neighbour(next_hop));
+                self.set_upstream(now, origin, UpstreamState::Neighbour(next_hop));
                 let Some(deadline) = self.origins[origin].held_until else { return };
                 (OriginTimer::Hold, deadline)
             }
@@ -111,9 +111,10 @@ impl Router {
         self.origins.start_timer(origin, timer, deadline);
     }
 
-    pub(super) fn set_upstream(&mut self, origin: OriginIndex, upstream: UpstreamState) {
+    pub(super) fn set_upstream(&mut self, now: Timestamp, origin: OriginIndex, upstream: UpstreamState) {
         let state = &mut self.origins[origin];
         if std::mem::replace(&mut state.upstream, upstream) != upstream {
+            state.upstream_since = now;
             self.events.push_back(RoutingEvent::UpstreamChanged { origin: state.id });
         }
     }
@@ -132,7 +133,7 @@ impl Router {
             // The stable time moved while the timer ran.
             (OriginTimer::Rebalance, Some(next_hop)) if now < self.compute_stable_time(origin, next_hop) => {}
             (OriginTimer::Rebalance, Some(next_hop))
-                if self.is_late_path(now, origin, next_hop) && has_demand(self.origins[origin].id) =>
+                if self.is_late_path(origin, next_hop) && has_demand(self.origins[origin].id) =>
             {
                 return self.origins.start_timer(origin, timer, now + DEMAND_CHECK_INTERVAL);
             }
@@ -143,21 +144,21 @@ impl Router {
                 } else {
                     Counter::UpstreamSettles
                 });
-                self.set_upstream(origin, UpstreamState::Neighbour(next_hop));
+                self.set_upstream(now, origin, UpstreamState::Neighbour(next_hop));
             }
             (_, None) => {
                 self.counters.add(Counter::OriginsLost, (!self.is_outside_filter(origin)).into());
-                self.set_upstream(origin, UpstreamState::Unreachable);
+                self.set_upstream(now, origin, UpstreamState::Unreachable);
             }
         }
         self.update_upstream(now, origin);
     }
 
-    /// Returns whether `next_hop` is no better than the upstream, and has only been slower to advertise a new `origin`.
-    fn is_late_path(&self, now: Timestamp, origin: OriginIndex, next_hop: NeighbourIndex) -> bool {
+    /// Returns whether `next_hop` is no better than the upstream, and was only slower to advertise `origin` when that was new.
+    fn is_late_path(&self, origin: OriginIndex, next_hop: NeighbourIndex) -> bool {
         let state = &self.origins[origin];
         self.neighbours[next_hop].usable_since < state.discovered_at
-            && now < state.discovered_at + STALL_RETURN_DELAY
+            && state.upstream_since < state.discovered_at + MIN_NEIGHBOUR_UPTIME
             && matches!(state.upstream, UpstreamState::Neighbour(current) if self.is_equal_cost(origin, current))
     }
 

@@ -121,7 +121,7 @@ impl Router {
         if let UpstreamState::Neighbour(neighbour) = self.origins[origin].upstream
             && self.neighbours[neighbour].is_closed
         {
-            self.set_upstream(origin, UpstreamState::Pending);
+            self.set_upstream(now, origin, UpstreamState::Pending);
         }
         self.reselect_claims_source(origin);
         for path in self.neighbours.take_closed_paths(origin) {

@@ -170,7 +170,7 @@ fn late_answer_of_an_equal_hub_moves_no_origin_while_it_has_demand() {
     request_interest(world, subscriber, &["/league"]);
     world.run_for(millis(100));
     world.resume_node(hubs[0]);
-    world.run_for(seconds(10));
+    world.run_for(SHRINK_TIME);
     assert_eq!(count_moves(world), initial_count);
     request_interest(world, subscriber, &[]);
     world.run_for(seconds(2));
