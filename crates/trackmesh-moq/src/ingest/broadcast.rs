@@ -176,11 +176,19 @@ impl BroadcastCopy {
                         false => tracks.contains_track(&name) || self.extra_track_names.contains(&name),
                     }
             };
+            let follow_finished_track = async {
+                if !self.named_tracks.borrow().is_continuous(&name) {
+                    output.repeat_track_end().await?;
+                }
+                wait_for_recreation(broadcast, &name, &output).await;
+                Ok::<_, Refusal>(())
+            };
             tokio::select! {
                 _ = self.broadcast.closed() => break,
                 () = self.wait_for_catalogs(|tracks| !is_expected(tracks)) => break,
                 _ = policy.wait_for(is_denied), if is_finished => continue,
-                () = wait_for_recreation(broadcast, &name, &output), if is_finished => {
+                result = follow_finished_track, if is_finished => {
+                    result?;
                     output.end_epoch();
                     continue;
                 }

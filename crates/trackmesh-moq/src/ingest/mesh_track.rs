@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use moq_net::{Datagram, frame, track};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use trackmesh::{Error, Path, Source, TrackHandle, TrackOptions};
 
 use crate::memory::MeteredPublisher;
@@ -165,6 +165,14 @@ impl MeshTrack {
     /// Repeats the last MoQ group in a new mesh group, so that later subscribers do not start before it.
     pub(super) fn write_last_group(&mut self) -> Result<(), Error> {
         self.epoch.last_sequence.map_or(Ok(()), |sequence| self.repeat_last_group(sequence))
+    }
+
+    /// Follows the end of the MoQ track, and repeats it with its last group once [`Self::write_last_group`] is due.
+    pub(super) async fn repeat_track_end(&mut self) -> Result<(), Error> {
+        let Some(time) = self.get_repetition_time() else { return Ok(()) };
+        sleep_until(time).await;
+        self.write_last_group()?;
+        self.write_message(&Message::TrackEnd)
     }
 
     fn repeat_last_group(&mut self, sequence: u64) -> Result<(), Error> {

@@ -124,6 +124,20 @@ async fn late_viewer_starts_at_the_newest_of_the_first_groups_of_a_track() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn late_viewer_starts_at_the_newest_of_the_first_groups_of_a_finished_track() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &["--track=score"]);
+    let encoder = gateway.connect_client();
+    let camera = encoder.publish_camera("cam");
+    let (producer, last_group) = publish_scores(&gateway, &camera).await;
+
+    last_group.finish().unwrap();
+    producer.finish().unwrap();
+
+    wait_for_start_at_last_group(&relay, Duration::from_secs(5)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn viewer_without_a_max_age_starts_at_the_newest_of_the_first_groups_while_that_is_open() {
     let relay = Relay::start("r0", &[]);
     let gateway = Gateway::start(&relay, &["--track=score"]);
