@@ -6,4 +6,4 @@
   This track was 15 s behind, and counted as complete until after its backup's start. The switch therefore needed neither a probe nor `lost`.
 - **Wrong guesses:** That `Delivery::resume` must keep `loss`: a track that had delivered one more frame would have had the same loss. That the stall of an interrupted track must not count: the sweep had already advanced `idle_until`, and the seed failed as before.
 - **Fix:** A track is not idle for 5 s after it was last reported overdue (D16). That is the period which the rule looks back.
-- **Test:** The saved scenario `silent-switch-910907`, which failed before. Seed 921658 had the same violation with `small-slices` on an earlier commit, and was not examined.
+- **Test:** The saved scenario `silent-switch-910907`, which failed before. No scripted case needed this fix, but the search for one found [263](bug-263-switch-behind-full-uplink.md). Seed 921658 had the same violation with `small-slices` on an earlier commit, and was not examined.

@@ -39,25 +39,70 @@ fn backup_replaces_an_outage_that_ends_before_a_full_link_carries_its_announceme
     });
 }
 
-/// The main source's records wait on its own link, so no announcement shows them.
+#[derive(Clone, Copy, Debug)]
+enum Stop {
+    End,
+    Freeze,
+    Crash,
+    Never,
+}
+
+/// The main source's records wait at its publisher, so that neither an announcement nor a `queue_delay` shows them.
+fn check_switch_behind_a_full_uplink(kilobit_rates: [usize; 2], stops: &[Stop]) {
+    let cases = iproduct!(
+        kilobit_rates,
+        [3_000, 70_000],
+        [false, true],
+        [1, 6, 12].map(seconds),
+        [3, 6, 9, 12].map(seconds),
+        stops.iter().copied()
+    );
+    run_cases(
+        cases,
+        |simulation, &(kilobit_rate, keyframe_bytes, is_relay_slow, backup_delay, stop_delay, stop)| {
+            let TwoSources { main, backup, main_origin, edge, viewer } =
+                TwoSources::start(simulation, false)?;
+            simulation.oracle.conditions.allows_loss = true;
+            let pattern = TrackPattern {
+                frame_interval: millis(100),
+                keyframe_bytes,
+                group_frames: 15,
+                ..TrackPattern::with_frame_bytes(3_000)
+            };
+            let track = simulation.publish_track(main, CAMERA, pattern);
+            simulation.run_for(seconds(3))?;
+            limit_link(simulation, [main, main_origin], Some(kilobit_rate));
+            limit_link(simulation, [main_origin, edge], is_relay_slow.then_some(24));
+            simulation.run_for(backup_delay)?;
+            publish_camera(simulation, backup);
+            simulation.run_for(stop_delay)?;
+            match stop {
+                Stop::End => simulation.end_track(track),
+                Stop::Freeze => simulation.set_frozen(main, true),
+                Stop::Crash => {
+                    simulation.stop_writing(main, false);
+                    simulation.world.crash_node(main);
+                }
+                Stop::Never => {}
+            }
+            simulation.run_for(seconds(7))?;
+            limit_link(simulation, [main_origin, edge], None);
+            limit_link(simulation, [main, main_origin], None);
+            simulation.run_for(seconds(5))?;
+            finish_tracks(simulation)?;
+            Reception::new(simulation, viewer, track)?.check_losses_reported()
+        },
+    );
+}
+
 #[test]
-fn overdue_track_is_not_taken_for_an_idle_one_at_a_switch() {
-    let cases = iproduct!([8, 24], [6, 9, 12].map(seconds), [7, 12, 16].map(seconds));
-    run_cases(cases, |simulation, &(kilobit_rate, backup_delay, remaining_duration)| {
-        let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
-        simulation.oracle.conditions.allows_loss = true;
-        let pattern = TrackPattern { group_frames: 15, ..TrackPattern::with_frame_bytes(3_000) };
-        let track = simulation.publish_track(main, CAMERA, pattern);
-        simulation.run_for(seconds(3))?;
-        limit_link(simulation, [main, main_origin], Some(kilobit_rate));
-        simulation.run_for(backup_delay)?;
-        publish_camera(simulation, backup);
-        simulation.run_for(remaining_duration)?;
-        simulation.end_track(track);
-        simulation.run_for(seconds(5))?;
-        limit_link(simulation, [main, main_origin], None);
-        simulation.run_for(seconds(5))?;
-        finish_tracks(simulation)?;
-        Reception::new(simulation, viewer, track)?.check_losses_reported()
-    });
+fn switch_from_an_overdue_source_behind_a_full_uplink_loses_nothing_silently() {
+    check_switch_behind_a_full_uplink([16, 24], &[Stop::End, Stop::Freeze, Stop::Never]);
+}
+
+// Bug 263 is open.
+#[test]
+#[should_panic(expected = "switch loses frames silently")]
+fn switch_from_a_lagging_source_behind_a_full_uplink_loses_nothing_silently() {
+    check_switch_behind_a_full_uplink([48, 80], &[Stop::End, Stop::Crash]);
 }

@@ -656,7 +656,11 @@ impl Subscriber {
         inbound_tracks: &mut InboundTracks,
         id: TrackId,
     ) -> bool {
-        if !self.check_publisher(context, inbound_tracks, id) {
+        // A later epoch may have replaced a stall since this one was last reviewed.
+        if self.subscriptions[&id].progress.is_waiting() && self.is_deselected(context, inbound_tracks, id) {
+            self.reconcile_epoch(context, inbound_tracks, id);
+            return true;
+        } else if !self.check_publisher(context, inbound_tracks, id) {
             return false;
         }
         let is_new_epoch =
