@@ -53,7 +53,8 @@ def run_case():
         answers.append(result.stdout.strip())
         time.sleep(3)
     # That fetch may be stopped before it has printed its frame.
-    return set(answers) <= ({"2-0", ""} if has_argument("open") else {"2-0"}), f"the newest group is 2-0, and `moq fetch` printed {answers}"
+    accepted_answers = {"2-0", ""} if has_argument("open") else {"2-0"}
+    return set(answers) <= accepted_answers, f"the newest group is 2-0, and `moq fetch` printed {answers}"
 
 
 run_main(run_case)
