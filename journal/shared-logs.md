@@ -33,7 +33,7 @@ Alone, with prefetch instructions in place of loads, it took a transit relay's i
 | Header and bytes in one allocation | A `Weak` would keep an evicted segment's 64 KiB allocated. |
 | No counts, with eviction only under the exclusive lock | Every flush would hold the shared lock. |
 
-## State, and the next step
+## The reader was not needed
 
-No product code uses `LogReader` yet: the responder still runs on the core thread, and reads `recent_chunks` and `Log::get`. The I/O workers already hold segments, as
-`SegmentSlice`. `ingest.md` says what else must change before responders move. Remove the `dead_code` allowances then, or the reader if they do without it.
+Workers hold the relay's lock shared whenever they run ([worker-threads.md](worker-threads.md)), so they read a log through the store, and no eviction can race with them. `LogReader` had no user, and is last present in `06fb7cd2`.
+The buffer remains essential: one worker appends to it while the others read. An append follows the links to the segments that await their commit.

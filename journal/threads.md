@@ -184,20 +184,4 @@ An idle relay with one link has 1.3 MiB of anonymous memory, against 1.0 at `a24
   The balancer's model test had no queues, and the test of moves had no overload.
 - **Opening a session took the protocol thread's lock.** Requests now wait in a queue, links first, and a round opens 16.
 
-## Next: workers that own responders
-
-Fan-out, joins and edits are still serial. The next step gives each worker the responders of its sessions, which read the shared logs ([shared-logs.md](shared-logs.md)), with the routes
-and demand behind a reader-writer lock. The driver is shaped for that:
-
-| Part | Change |
-|---|---|
-| `Socket`, the unit that moves | Add the session's `Session` and `Responder`. `Remove` takes its cursors out of the worker's reader index, and `Insert` adds them; a cursor has only a `seq`, so it catches up from the log. Removal then costs a step for each cursor, so bound a move by cursors, not by sessions. |
-| `Shard` | Gains the per-worker half of the engine: reader index, flush queue, liveness timers. `Scheduler::write_batch` and its `TurnQueue` move here unchanged, and call `Connection::write` directly. `Write`, `Written` and `SharedRuns` disappear. Its poll gets the timeout of its own timers. |
-| `Event::Input` | The worker decodes. It answers `EDIT`, `ACK`, `PING` and `FETCH` itself, and forwards the requester's messages, in order, as it forwards all bytes today. Demand changes are new events, summed for each batch. |
-| `Command` | Gains the core's few outputs for a session (routing, edits, `CLOSE`) as encoded bytes, and one `TracksChanged` for each input batch, whose payload is the changed track ids. That keeps one wake-up for each batch and worker. A worker that waits for its flush timer need not be woken unless a track has a join or a link waiting. |
-| The lock | A worker holds it shared around `poll_output` and an edit, never around a system call. The core asks for it with a 100 µs timeout, between rounds, and keeps ingesting if that fails. |
-| `Barrier` | Already orders the core's timers after every shard's input. `CONFIRM` and drains need the same, for output. Each worker's liveness timers need only its own queue. |
-| Shard 0 | Runs the same code without a channel, as now. The simulator can do the same with several shards, in an order drawn from its seed. |
-| `Balancer` | Unchanged, because it sees only busy time. Add the cursor count to `SessionCost`. Keep relay links with heavy input on one worker, or on shard 0, since their bytes cross to the core anyway. |
-
-On a dense edge this also removes the last serial cost of a small write, about 2 µs of `poll_output`. The write itself stays: see [flush-policy.md](flush-policy.md).
+This design is last present in `4b2c256c`. Its successor, in which each thread also runs its sessions, is in [worker-threads.md](worker-threads.md).
