@@ -7,6 +7,7 @@ mod dialling;
 mod logging;
 mod reload;
 mod shutdown;
+mod workers;
 
 use crate::harness::Relay;
 
