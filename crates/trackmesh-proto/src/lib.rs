@@ -32,7 +32,6 @@ mod publisher;
 mod rate;
 mod reaction_budget;
 mod recent_chunks;
-mod record_feed;
 mod relay;
 mod requester;
 mod responder;
@@ -50,6 +49,7 @@ mod subscriber;
 mod time;
 mod timer;
 mod tombstone_log;
+mod track_feed;
 pub mod wire;
 
 pub use crate::rate::Rate;

@@ -34,7 +34,7 @@ pub(super) struct InboundState {
     /// The origin of local tracks and of publishers' routes.
     pub local_origin: OriginId,
     pub store: TrackStore,
-    pub feed: crate::record_feed::RecordFeed,
+    pub feed: crate::track_feed::TrackFeed,
     pub fan_in: FanIn,
     pub demand: Demand,
     /// The clients' prefixes that wait for the router's filter, in scopes without an origin (R10).

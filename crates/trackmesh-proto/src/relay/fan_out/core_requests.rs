@@ -15,6 +15,7 @@ use crate::session::Session;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::timer::Timer;
+use crate::track_feed::TrackChange;
 use crate::wire::{Parameters, Resume, SessionMessage, TrackMessage};
 use crate::{CloseReason, Timestamp};
 
@@ -149,9 +150,7 @@ impl FanOutShard {
                 self.handle_events(context, slot);
             }
             Timer::RouteWindow(slot) => self.wake_route_changes(context, slot),
-            Timer::Pause(_, id) => {
-                _ = inbound_state.store.get(id).inspect(|track| self.wake_cursors(context, id, track))
-            }
+            Timer::Pause(_, id) => self.apply_change(context, &inbound_state.store, id, &TrackChange::Supply),
             _ => unreachable!("{timer:?} is not a responder's timer"),
         }
     }

@@ -1,6 +1,6 @@
 //! All responders of a relay, as the core sees them. The core and each worker have a [`FanOutShard`].
 //!
-//! Only [`FanOut::handle_records`] and the prefetches are limited to the core's shard. The other methods cover the
+//! Changes of tracks and the prefetches are limited to the core's shard. The other methods cover the
 //! workers' too, so they need every worker to be attached.
 
 mod core_requests;
@@ -9,21 +9,23 @@ mod reader_index;
 mod shard;
 
 use std::ops::{Index, IndexMut};
+use std::time::Duration;
 
 pub(super) use self::core_requests::CoreRequest;
 pub(super) use self::shard::FanOutShard;
 use super::inbound_state::InboundState;
 use crate::context::Context;
-use crate::interest::Availability;
-use crate::record_feed::RecordFeed;
 use crate::requester::PrefetchStage;
 use crate::responder::{Cursor, NewRecords, Responder};
 use crate::slot::{Slot, SlotTable};
-use crate::store::{Readers, Track, TrackId};
+use crate::store::{Readers, Track, TrackId, TrackStore};
+use crate::track_feed::{TrackChange, TrackFeed};
 use crate::{Path, Scope, Seq, Timestamp, WorkerId};
 
 /// The core reads the feed for a worker that is this far behind, which bounds the feed at about 16 MiB.
 const MAX_UNREAD_ENTRY_COUNT: usize = 256 * 1024;
+/// It also does after this time, so that no entry outlives its track, or a sweep misses a scheduled announcement.
+const MAX_UNREAD_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct FanOut {
@@ -37,7 +39,7 @@ pub(super) struct FanOut {
 const IS_ATTACHED: &str = "the core runs only while every worker is attached";
 
 impl FanOut {
-    pub fn add_worker(&mut self, feed: &RecordFeed) {
+    pub fn add_worker(&mut self, feed: &TrackFeed) {
         self.workers.push(Some(FanOutShard::new(feed).into()));
     }
 
@@ -91,22 +93,22 @@ impl FanOut {
     pub fn move_session(
         &mut self,
         context: &mut Context,
-        feed: &RecordFeed,
+        inbound_state: &InboundState,
         slot: Slot,
         worker: Option<WorkerId>,
     ) {
-        self.read_feed(context, feed, slot);
+        self.read_feed(context, inbound_state, slot);
         let session = self.get_shard_mut(slot).remove_session(slot);
         self.owners[slot] = worker;
-        self.read_feed(context, feed, slot);
+        self.read_feed(context, inbound_state, slot);
         self.get_shard_mut(slot).insert_session(slot, session);
     }
 
-    /// Queues the new records of the session in `slot`, if its worker has yet to.
+    /// Applies the feed to the session in `slot`, if its worker has yet to.
     #[inline]
-    pub fn read_feed(&mut self, context: &mut Context, feed: &RecordFeed, slot: Slot) {
+    pub fn read_feed(&mut self, context: &mut Context, inbound_state: &InboundState, slot: Slot) {
         if self.owners[slot].is_some() {
-            self.get_shard_mut(slot).read_feed(context, feed);
+            self.get_shard_mut(slot).read_feed(context, inbound_state);
         }
     }
 
@@ -118,18 +120,19 @@ impl FanOut {
     }
 
     /// Drops the entries of `feed` that every worker has read, and disables it while no worker has a session.
-    pub fn trim_feed(&mut self, context: &mut Context, feed: &mut RecordFeed) {
-        let mut start = feed.get_end();
+    pub fn trim_feed(&mut self, context: &mut Context, inbound_state: &mut InboundState) {
+        let mut start = inbound_state.feed.get_end();
         for shard in self.iter_shards_mut().skip(1) {
             if shard.is_empty()
-                || feed.count_unread_entries(shard.get_feed_position()) > MAX_UNREAD_ENTRY_COUNT
+                || context.now > shard.feed_read_at + MAX_UNREAD_DURATION
+                || inbound_state.feed.count_unread_entries(shard.get_feed_position()) > MAX_UNREAD_ENTRY_COUNT
             {
-                shard.read_feed(context, feed);
+                shard.read_feed(context, inbound_state);
             }
             start = start.min(shard.get_feed_position());
         }
-        feed.remove_entries_before(start);
-        feed.is_enabled = self.iter_shards().skip(1).any(|shard| !shard.is_empty());
+        inbound_state.feed.remove_entries_before(start);
+        inbound_state.feed.is_enabled = self.iter_shards().skip(1).any(|shard| !shard.is_empty());
     }
 
     /// Precedes each step of the sweep.
@@ -176,7 +179,7 @@ impl FanOut {
         self.iter_shards().flat_map(move |shard| shard.iter_readers(id))
     }
 
-    /// Queues the cursors of the core's shard. A worker reads the [`RecordFeed`] instead.
+    /// Queues the cursors of the core's shard. A worker reads the [`TrackFeed`] instead.
     #[inline]
     pub fn handle_records(&mut self, context: &mut Context, id: TrackId, records: &NewRecords) {
         if !self.local.is_empty() {
@@ -190,22 +193,18 @@ impl FanOut {
         self.local.prefetch_readers(id, stage);
     }
 
-    /// See [`FanOutShard::schedule_route_changes`].
-    pub fn schedule_route_changes(
+    /// Like [`Self::handle_records`], for any `change`.
+    #[inline]
+    pub fn apply_change(
         &mut self,
         context: &mut Context,
+        store: &TrackStore,
         id: TrackId,
-        track: &Track,
-        scope: Scope,
-        availability: Availability,
+        change: &TrackChange,
     ) {
-        self.iter_shards_mut()
-            .for_each(|shard| shard.schedule_route_changes(context, id, track, scope, availability));
-    }
-
-    /// See [`FanOutShard::wake_cursors`].
-    pub fn wake_cursors(&mut self, context: &mut Context, id: TrackId, track: &Track) {
-        self.iter_shards_mut().for_each(|shard| shard.wake_cursors(context, id, track));
+        if !self.local.is_empty() {
+            self.local.apply_change(context, store, id, change);
+        }
     }
 
     /// Retries the announcements that have waited for an earlier epoch (S3).

@@ -13,12 +13,13 @@ use super::reader_index::{IndexedCursor, Reader, ReaderIndex};
 use crate::collections::{HashMap, ShardedMap};
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::record_feed::{FeedPosition, RecordFeed};
+use crate::relay::inbound_state::InboundState;
 use crate::relay::route_window::RouteWindow;
 use crate::requester::PrefetchStage;
 use crate::responder::{Cursor, NewRecords, Responder, ResponderEvent};
 use crate::slot::{Slot, SlotMap};
-use crate::store::{PREFETCH_LENGTH, Readers, Track, TrackId};
+use crate::store::{PREFETCH_LENGTH, Readers, Track, TrackId, TrackStore};
+use crate::track_feed::{FeedPosition, TrackChange, TrackFeed};
 use crate::{Path, Prefix, Scope, Seq, Timestamp};
 
 #[derive(Debug, Default)]
@@ -57,7 +58,7 @@ pub(super) struct MovingSession {
 
 impl FanOutShard {
     /// Returns the shard of a worker, which starts at the end of `feed`.
-    pub fn new(feed: &RecordFeed) -> Self {
+    pub fn new(feed: &TrackFeed) -> Self {
         Self { feed_position: feed.get_end(), ..Self::default() }
     }
 
@@ -216,8 +217,8 @@ impl FanOutShard {
         }
     }
 
-    /// Calls [`Self::handle_records`] for the entries of `feed` that this has not read.
-    pub fn read_feed(&mut self, context: &mut Context, feed: &RecordFeed) {
+    /// Applies the entries of the feed that this has not read.
+    pub fn read_feed(&mut self, context: &mut Context, InboundState { store, feed, .. }: &InboundState) {
         self.feed_read_at = context.now;
         if self.is_empty() {
             self.feed_position = feed.get_end();
@@ -226,7 +227,26 @@ impl FanOutShard {
             for stage in [PrefetchStage::Entries, PrefetchStage::Targets] {
                 entries.iter().for_each(|(id, _)| self.readers.prefetch(*id, stage));
             }
-            entries.iter().for_each(|(id, records)| self.handle_records(context, *id, records));
+            entries.iter().for_each(|(id, change)| self.apply_change(context, store, *id, change));
+        }
+    }
+
+    #[inline]
+    pub fn apply_change(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        id: TrackId,
+        change: &TrackChange,
+    ) {
+        match change {
+            TrackChange::Records(records) => self.handle_records(context, id, records),
+            &TrackChange::Availability(scope, availability) => {
+                store
+                    .get(id)
+                    .inspect(|track| self.schedule_route_changes(context, id, track, scope, availability));
+            }
+            TrackChange::Supply => _ = store.get(id).inspect(|track| self.wake_cursors(context, id, track)),
         }
     }
 
@@ -241,7 +261,7 @@ impl FanOutShard {
     }
 
     /// Schedules the announcements or withdrawals that the `availability` of a track from `origin` requires.
-    pub fn schedule_route_changes(
+    fn schedule_route_changes(
         &mut self,
         context: &mut Context,
         id: TrackId,
@@ -270,7 +290,7 @@ impl FanOutShard {
     }
 
     /// Queues the cursors that wait for a missing record, so that they look for it again (D5).
-    pub fn wake_cursors(&mut self, context: &mut Context, id: TrackId, track: &Track) {
+    fn wake_cursors(&mut self, context: &mut Context, id: TrackId, track: &Track) {
         for (slot, entry) in iter_open(self.readers.get_active(id), &self.is_open) {
             self.sessions[slot].responder.wake_cursor(context, track, entry);
         }

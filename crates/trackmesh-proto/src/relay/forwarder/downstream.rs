@@ -57,7 +57,7 @@ impl Forwarder {
         route_changes: RouteChanges,
     ) -> bool {
         let slot = Slot::from(session.id);
-        self.fan_out.read_feed(context, &self.inbound_state.feed, slot);
+        self.fan_out.read_feed(context, &self.inbound_state, slot);
         let shard = self.fan_out.get_shard_mut(slot);
         let has_more = shard.write_tracks(context, &self.inbound_state, session, batch, route_changes);
         self.handle_core_requests(context, slot);

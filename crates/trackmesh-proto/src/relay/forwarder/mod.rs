@@ -47,6 +47,7 @@ use crate::requester::Requester;
 use crate::responder::{Responder, TrackProvider};
 use crate::slot::Slot;
 use crate::store::{TrackId, TrackStore};
+use crate::track_feed::TrackChange;
 use crate::wire::TrackMessage;
 use crate::{CloseReason, OriginId, PrefixSet, Scope, Timestamp};
 
@@ -269,21 +270,29 @@ impl Forwarder {
         self.refresh_track(context, id);
     }
 
+    /// Applies `change` to the core's sessions. Each worker does that for its own, before it next serves them.
+    #[inline]
+    fn publish_change(&mut self, context: &mut Context, id: TrackId, change: TrackChange) {
+        self.fan_out.apply_change(context, &self.inbound_state.store, id, &change);
+        self.inbound_state.feed.push(id, change);
+    }
+
     /// Schedules the announcements, withdrawals and fetches that a change of availability requires.
     fn refresh_track(&mut self, context: &mut Context, id: TrackId) {
         context.budget.spend(Work::Change, 1);
-        let track = &self.inbound_state.store[id];
-        for class in self.inbound_state.upstreams.iter_classes().filter(|class| class.includes(track.share)) {
+        let (origins, share) =
+            (self.inbound_state.store[id].origins.clone(), self.inbound_state.store[id].share);
+        for class in self.inbound_state.upstreams.iter_classes().filter(|class| class.includes(share)) {
             let mut best = Availability::Gone;
-            for scope in track.origins.iter().map(|origin| Scope::new(*origin, class)) {
+            for scope in origins.iter().map(|origin| Scope::new(*origin, class)) {
                 let availability = self.inbound_state.get_availability(id, scope);
                 best = best.max(availability);
-                self.fan_out.schedule_route_changes(context, id, track, scope, availability);
+                self.publish_change(context, id, TrackChange::Availability(scope, availability));
             }
-            self.fan_out.schedule_route_changes(context, id, track, Scope::ANY.with_class(class), best);
+            self.publish_change(context, id, TrackChange::Availability(Scope::ANY.with_class(class), best));
         }
-        self.fan_out.wake_cursors(context, id, track);
-        if track.origins.len() > 1 {
+        self.publish_change(context, id, TrackChange::Supply);
+        if origins.len() > 1 {
             self.pauses.skip_cached_records(context, &self.inbound_state, id);
         }
         self.update_pauses(context, id);

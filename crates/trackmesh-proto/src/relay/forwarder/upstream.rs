@@ -18,6 +18,7 @@ use crate::requester::{ReceivedRecord, RequesterEvent};
 use crate::responder::{MissingRecords, NewRecords};
 use crate::slot::Slot;
 use crate::store::{Append, InboundChunk, TrackId};
+use crate::track_feed::TrackChange;
 use crate::wire::{Pause, RecordKind, Resume, TrackMessage};
 use crate::{Alias, CloseReason, OriginId, Path, Rate, Scope, Seq};
 
@@ -86,9 +87,7 @@ impl Forwarder {
             let (track, recent_chunks) = store.get_track_and_recent_chunks(id);
             records.finish(context.now, track, recent_chunks, encoded_records);
             self.fan_out.handle_records(context, id, &records);
-            if feed.is_enabled {
-                feed.push(id, records);
-            }
+            feed.push(id, TrackChange::Records(records));
             store.clear_new_rate(id);
         }
     }
@@ -315,7 +314,7 @@ impl Forwarder {
                     }
                 }
                 RequesterEvent::RepairProgressed(track) => {
-                    self.fan_out.wake_cursors(context, track, &store[track])
+                    self.publish_change(context, track, TrackChange::Supply)
                 }
             }
         }

@@ -14,7 +14,7 @@ impl Forwarder {
     }
 
     pub fn move_session(&mut self, context: &mut Context, slot: Slot, worker: Option<WorkerId>) {
-        self.fan_out.move_session(context, &self.inbound_state.feed, slot, worker);
+        self.fan_out.move_session(context, &self.inbound_state, slot, worker);
         self.inbound_state.feed.is_enabled = true;
     }
 
@@ -44,6 +44,6 @@ impl Forwarder {
             self.handle_core_requests(context, slot);
             self.expand_changes(context, router, slot);
         }
-        self.fan_out.trim_feed(context, &mut self.inbound_state.feed);
+        self.fan_out.trim_feed(context, &mut self.inbound_state);
     }
 }

@@ -105,7 +105,7 @@ impl RelayCore {
         }
     }
 
-    /// Returns whether [`RelayWorker::run`] would find records that the detached `worker` has not seen.
+    /// Returns whether [`RelayWorker::run`] would find records or route changes that the detached `worker` has not seen.
     pub fn has_new_records(&self, worker: &RelayWorker) -> bool {
         let (shard, feed) =
             (worker.shard.as_ref().expect(IS_DETACHED), &self.0.role.forwarder.get_inbound_state().feed);

@@ -42,7 +42,7 @@ impl<'a> WorkerRole<'a> {
     }
 
     pub fn read_feed(&mut self, context: &mut Context) {
-        self.shard.read_feed(context, &self.inbound_state.feed);
+        self.shard.read_feed(context, self.inbound_state);
     }
 
     fn handle_new_requests(&mut self, context: &mut Context, slot: Slot, start: usize) {
