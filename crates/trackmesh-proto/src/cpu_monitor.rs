@@ -9,6 +9,10 @@ pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RUNNABLE_RATIO: f64 = 0.8;
 /// A smaller share of a sample in the run queue is wake-up latency, which can exceed an idle thread's run time.
 const MIN_WAIT_RATIO: f64 = 0.1;
+/// While its cores are idle for [`MIN_IDLE_RATIO`] of the time, a thread waits only during others' bursts, and keeps up
+/// with its input below this share.
+const MIN_BURST_WAIT_RATIO: f64 = 0.4;
+const MIN_IDLE_RATIO: f64 = 0.2;
 /// A thread that runs for a smaller share of a sample keeps up with its input, unless it is saturated.
 const MIN_RUN_RATIO: f64 = 0.02;
 
@@ -21,6 +25,8 @@ pub struct ThreadTimes {
     pub wait_time: Duration,
     /// The time for which the mean core of the host has been idle, if that is known.
     pub host_idle_time: Option<Duration>,
+    /// The same for the cores that the thread may use. It is unknown under an affinity mask or a quota.
+    pub usable_idle_time: Option<Duration>,
 }
 
 /// One sample of a thread, for [`crate::Endpoint::set_cpu_load`].
@@ -60,8 +66,13 @@ impl CpuMonitor {
                 let to_ratio = |duration: Duration| duration.div_duration_f64(now.duration_since(start));
                 let run_ratio = to_ratio(times.run_time.saturating_sub(previous.run_time));
                 let wait_ratio = to_ratio(times.wait_time.saturating_sub(previous.wait_time));
-                let idle_times = times.host_idle_time.zip(previous.host_idle_time);
-                let idle_ratio = idle_times.map_or(1.0, |(end, start)| to_ratio(end.saturating_sub(start)));
+                let to_idle_ratio = |end: Option<Duration>, start: Option<Duration>| {
+                    Some(to_ratio(end?.saturating_sub(start?)))
+                };
+                let idle_ratio = to_idle_ratio(times.host_idle_time, previous.host_idle_time).unwrap_or(1.0);
+                let has_idle_cores =
+                    to_idle_ratio(times.usable_idle_time, previous.usable_idle_time) >= Some(MIN_IDLE_RATIO);
+                let min_wait_ratio = if has_idle_cores { MIN_BURST_WAIT_RATIO } else { MIN_WAIT_RATIO };
                 self.load = CpuLoad {
                     sampled_at: now,
                     run_ratio: run_ratio as f32,
@@ -69,7 +80,7 @@ impl CpuMonitor {
                     host_busy_ratio: (1.0 - idle_ratio).max(0.0) as f32,
                 };
                 self.is_saturated = run_ratio + wait_ratio > MAX_RUNNABLE_RATIO;
-                self.is_saturated || run_ratio > MIN_RUN_RATIO && wait_ratio > run_ratio.max(MIN_WAIT_RATIO)
+                self.is_saturated || run_ratio > MIN_RUN_RATIO && wait_ratio > run_ratio.max(min_wait_ratio)
             });
         }
         self.is_short_of_cpu

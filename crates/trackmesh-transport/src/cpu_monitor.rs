@@ -10,6 +10,8 @@ use trackmesh_proto::{CpuLoad, CpuMonitor, Endpoint, ThreadTimes, Timestamp};
 
 /// It includes the cores that the affinity mask excludes.
 static HOST_CORE_COUNT: LazyLock<usize> = LazyLock::new(count_host_cores);
+static MAY_USE_ALL_CORES: LazyLock<bool> =
+    LazyLock::new(|| crate::read_cpu_limit() >= *HOST_CORE_COUNT as f64);
 
 /// Workers that are busier have no capacity for a backlog.
 const MAX_WORKER_LOAD: f32 = 0.9;
@@ -76,10 +78,12 @@ fn read_thread_times(schedstat: &mut File) -> Option<ThreadTimes> {
     let length = schedstat.rewind().and_then(|()| schedstat.read(&mut buffer)).ok()?;
     let mut fields = str::from_utf8(&buffer[..length]).ok()?.split(' ');
     let mut parse_field = || fields.next()?.parse().ok().map(Duration::from_nanos);
+    let host_idle_time = read_host_idle_time();
     Some(ThreadTimes {
         run_time: parse_field()?,
         wait_time: parse_field()?,
-        host_idle_time: read_host_idle_time(),
+        host_idle_time,
+        usable_idle_time: host_idle_time.filter(|_| *MAY_USE_ALL_CORES),
     })
 }
 

@@ -43,6 +43,8 @@ pub(super) struct Host {
     /// Busy loops beyond this number exit at the end of their slices.
     max_busy_loop_count: usize,
     has_backlog_change: bool,
+    /// The sum of the slices that have started.
+    busy_time: Duration,
 }
 
 /// The thread of a node on a host. It outlives the node's processes.
@@ -86,6 +88,7 @@ impl World {
             busy_loop_count,
             max_busy_loop_count,
             has_backlog_change,
+            busy_time: Duration::ZERO,
         });
         for node in nodes {
             assert!(self.unstarted.contains(node), "node {} has already started", self.get_name(*node));
@@ -213,6 +216,7 @@ impl World {
                 ThreadId::Node(node) => self.start_node_slice(node),
                 ThreadId::BusyLoop => TIME_SLICE,
             };
+            self.hosts[id.0].busy_time += duration;
             self.schedule_task(self.now + duration, Task::SliceEnd(id, thread));
         }
     }
@@ -243,7 +247,10 @@ impl World {
         let (clock, endpoint) = (process.read_clock(self.now), process.core.as_endpoint());
         if self.has_permanent_cpu_shortage {
             endpoint.set_cpu_shortage(clock, true);
-        } else if let Some(Thread { monitor, times, .. }) = thread {
+        } else if let Some(Thread { monitor, times, host, .. }) = thread {
+            let Host { config, busy_time, .. } = self.hosts[host.0];
+            let mean_busy_time = busy_time / config.core_count as u32;
+            times.usable_idle_time = Some(self.now.duration_since(Timestamp::ZERO + mean_busy_time));
             let is_short_of_cpu = monitor.detect_shortage(clock, || Some(*times));
             endpoint.set_cpu_shortage(clock, if is_relay { is_short_of_cpu } else { monitor.is_saturated() });
             endpoint.set_cpu_load(monitor.get_load());

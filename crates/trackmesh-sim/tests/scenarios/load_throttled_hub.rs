@@ -68,6 +68,45 @@ fn relays_leave_a_throttled_hub_with_one_move_for_each_origin() {
     print_maximum("recovery time", results);
 }
 
+/// Other processes use the edge's core for a quarter of the time, so it waits for longer than it runs.
+#[test]
+fn edge_on_a_busy_host_with_idle_time_leaves_a_throttled_hub() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let world = &mut simulation.world;
+    let ([origin, edge], hubs) =
+        ([0, 1].map(|index| add_edge(world, index, 1_000)), ["hub-0", "hub-1"].map(|id| world.add_relay(id)));
+    let host = world.add_host(HostConfig { core_count: 1, cost_factor: 10.0 }, &[edge]);
+    world.add_host(HostConfig { core_count: 1, cost_factor: 20.0 }, &hubs[..1]);
+    for (relay, (hub, cost)) in iproduct!([origin, edge], hubs.into_iter().zip([10, 20])) {
+        world.add_link(relay, hub, LinkConfig { cost: Some(cost), ..build_link(1, BUFFER_SIZES[0]) });
+    }
+    let publishers = [("remote", origin), ("local", edge)]
+        .map(|(name, relay)| (name, world.add_publisher(name, &[relay])));
+    crate::fixtures::add_viewer(simulation, edge, "/league");
+    simulation.run_for(seconds(5))?;
+    for ((name, publisher), index) in iproduct!(publishers, 0..10) {
+        simulation.publish_track(
+            publisher,
+            &format!("/league/{name}/cam-{index}"),
+            Encoding::Constant.build_pattern(400),
+        );
+        simulation.run_for(millis(3))?;
+    }
+    simulation.run_for(seconds(3))?;
+    simulation.begin_faults();
+    let start = simulation.world.now();
+    for _ in 0..60 {
+        simulation.world.pause_node(hubs[0]);
+        simulation.world.set_busy_loop_count(host, 8);
+        simulation.run_for(THROTTLE_PERIOD / 5)?;
+        simulation.world.set_busy_loop_count(host, 0);
+        simulation.run_for(THROTTLE_PERIOD * 4 / 5 - millis(1))?;
+        simulation.world.resume_node(hubs[0]);
+        simulation.run_for(millis(1))?;
+    }
+    check_recovery(simulation, start, SETTLING_TIME).map(drop)
+}
+
 /// The hub that has restarted is the cheaper one. It also supplies edges that have no other.
 #[test]
 fn interest_returns_to_a_restarted_hub_only_once_that_is_not_saturated() {
