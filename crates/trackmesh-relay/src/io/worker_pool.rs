@@ -13,7 +13,7 @@ use trackmesh_transport::{get_current_core, read_thread_cpu_time};
 use super::balancer::{Balancer, LoadSample, Move, WorkerSample};
 use super::poller::Poller;
 use super::relay_state::{RelayState, SharedState};
-use super::shard::{CORE_SHARD, MoveOrder, Selection, Shard, ShardHandle};
+use super::shard::{CORE_SHARD, Command, MoveOrder, Selection, Shard, ShardHandle};
 use super::worker::Worker;
 
 /// How often the loads are sampled, while the thread is awake anyway.
@@ -133,7 +133,11 @@ impl WorkerPool {
         }
         if self.is_active() {
             shared.protocol_core.store(get_current_core().unwrap_or(usize::MAX), Relaxed);
-            if !is_moving || self.balancer.get_thread_count() > old_thread_count {
+            let has_new_threads = self.balancer.get_thread_count() > old_thread_count;
+            if has_new_threads {
+                self.shards.iter().for_each(|shard| shard.commands.push(Command::CancelMoves));
+            }
+            if has_new_threads || !is_moving {
                 self.order_moves(now);
             }
         }
@@ -146,11 +150,13 @@ impl WorkerPool {
             let own_poller = (self.shards.len() > LOCAL_SHARD).then(Poller::new).transpose()?;
             let worker = Worker::new(Shard::new(self.shards.len(), own_poller.as_ref().unwrap_or(poller))?);
             let handle = worker.shard.handle.clone();
+            // The new thread must not get the lock before its worker exists.
+            let state = shared.lock.lock_exclusive();
             match own_poller {
                 Some(poller) => worker.spawn(poller, shared.clone())?,
                 None => self.local_workers.push(worker),
             }
-            shared.run_section(shared.lock.lock_exclusive(), |state, now| {
+            shared.run_section(state, |state, now| {
                 state.add_worker(now, handle.clone());
                 self.count_sessions(state);
             });

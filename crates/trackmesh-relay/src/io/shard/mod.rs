@@ -45,6 +45,8 @@ pub(super) enum Command {
     Close(SessionId, Box<ClosedSession>, oneshot::Sender<(ClosedSession, Connection)>),
     MarkAsLink(SessionId),
     Move(MoveOrder),
+    /// Keeps the sessions that earlier orders have selected.
+    CancelMoves,
 }
 
 /// The part of a shard that other threads use.

@@ -80,6 +80,13 @@ impl Shard {
         self.finish_orders();
     }
 
+    pub(super) fn cancel_moves(&mut self) {
+        for (id, _) in self.moves.drain(..) {
+            self.entries.entry(id).and_modify(|entry| entry.is_selected = false);
+        }
+        self.finish_orders();
+    }
+
     /// Returns when [`Self::move_sessions`] is next due.
     pub fn get_move_time(&self, shared: &SharedState) -> Timestamp {
         if self.moves.is_empty() {
@@ -125,7 +132,7 @@ impl Shard {
 
     fn finish_orders(&mut self) {
         if self.moves.is_empty() {
-            self.is_move_urgent = false;
+            (self.is_move_urgent, self.move_blocked_at) = (false, None);
             self.handle.pending_order_count.fetch_sub(std::mem::take(&mut self.order_count), Relaxed);
         }
     }
@@ -168,6 +175,8 @@ mod tests {
             shard.run_endpoint(&mut core, |_| false);
             shard.write_output(false);
         }
+        assert_eq!(count_selected(&mut shard), 10);
+        shard.handle.commands.push(Command::CancelMoves);
         assert_eq!(count_selected(&mut shard), 10);
     }
 }

@@ -113,6 +113,7 @@ impl Shard {
                 self.entries.entry(id).and_modify(|entry| entry.socket.is_link = true);
             }
             Command::Move(order) => self.select_sessions(now, order),
+            Command::CancelMoves => self.cancel_moves(),
         }
     }
 
