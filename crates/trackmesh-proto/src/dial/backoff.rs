@@ -42,6 +42,11 @@ impl Backoff {
         }
     }
 
+    /// Lengthens the next delay to the longest.
+    pub fn postpone_dial(&mut self) {
+        self.ceiling = MAX_REDIAL_DELAY;
+    }
+
     /// Returns the delay before the next dial. `session_duration` is zero after a failed dial.
     pub fn next_delay(&mut self, session_duration: Duration) -> Duration {
         if session_duration >= STABLE_SESSION_DURATION {

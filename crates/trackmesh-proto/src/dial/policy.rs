@@ -50,6 +50,8 @@ struct Target {
     backoff: Backoff,
     /// Until when it counts as a relay that accepts this client, although its established session has closed.
     accepts_until: Timestamp,
+    /// Whether its last attempt found a closed port while another target had a session.
+    is_postponed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -94,6 +96,7 @@ impl DialPolicy {
     /// Records that the attempt on `target` has connected.
     pub fn handle_connected(&mut self, now: Timestamp, target: usize) {
         self.targets[target].state = TargetState::InSession { opened_at: now, is_established: false };
+        self.targets[target].is_postponed = false;
         self.actions.push_back(DialAction::OpenSession { target });
     }
 
@@ -107,7 +110,12 @@ impl DialPolicy {
 
     /// Records that the attempt on `target` has failed.
     pub fn handle_connect_failure(&mut self, now: Timestamp, target: usize, failure: ConnectFailure) {
-        if failure == ConnectFailure::ClosedPort {
+        // Thousands of clients of a crashed relay would otherwise take the CPU time that their failover needs.
+        let is_postponed = failure == ConnectFailure::ClosedPort && self.has_established_session();
+        self.targets[target].is_postponed = is_postponed;
+        if is_postponed {
+            self.targets[target].backoff.postpone_dial();
+        } else if failure == ConnectFailure::ClosedPort {
             self.targets[target].backoff.handle_closed_port();
         }
         self.actions.extend(self.may_redial.then_some(DialAction::ReportFailure));
@@ -134,12 +142,8 @@ impl DialPolicy {
         } else if is_established {
             self.targets[target].accepts_until = now + self.retention;
         }
-        let is_accepted_elsewhere = || {
-            self.targets.iter().any(|other| {
-                now < other.accepts_until
-                    || matches!(other.state, TargetState::InSession { is_established: true, .. })
-            })
-        };
+        let is_accepted_elsewhere =
+            || self.has_established_session() || self.targets.iter().any(|other| now < other.accepts_until);
         let is_refused = match self.role {
             Role::Relay => reason.code == CloseCode::SelfDial,
             Role::Client | Role::Resolver => {
@@ -172,9 +176,9 @@ impl DialPolicy {
 
     /// A client that has lost its session resumes at once, even at a relay that has refused it as a new subscriber (L9).
     fn cancel_retry_delays(&mut self, now: Timestamp) {
-        for Target { state, backoff, .. } in &mut self.targets {
+        for Target { state, backoff, is_postponed, .. } in &mut self.targets {
             if let TargetState::BackingOff { deadline, .. } = state
-                && *deadline > now + MAX_REDIAL_DELAY
+                && (std::mem::take(is_postponed) || *deadline > now + MAX_REDIAL_DELAY)
             {
                 *deadline = now + backoff.next_delay(Duration::MAX);
             }
@@ -229,6 +233,7 @@ impl DialPolicy {
             state: TargetState::Unstarted,
             backoff: Backoff::new(seed ^ index, ceiling),
             accepts_until: Timestamp::ZERO,
+            is_postponed: false,
         };
         let targets = (0..target_count as u64).map(create_target).collect();
         let (next_start_at, is_stopped, actions) = Default::default();
@@ -257,6 +262,12 @@ impl DialPolicy {
             TargetState::BackingOff { deadline, .. } if self.may_redial => deadline,
             _ => Timestamp::MAX,
         }
+    }
+
+    fn has_established_session(&self) -> bool {
+        self.targets
+            .iter()
+            .any(|target| matches!(target.state, TargetState::InSession { is_established: true, .. }))
     }
 
     fn find_target(&self, state: TargetState) -> Option<usize> {

@@ -188,6 +188,18 @@ fn redial_waits_for_resumed_input_or_for_the_end_of_a_duplicate_link() {
 }
 
 #[test]
+fn closed_port_is_redialled_slowly_only_while_another_relay_has_a_session() {
+    let mut driver = Driver::for_client(&[Open, Closed]);
+    driver.run_for(5_000);
+    assert!(driver.list_connect_times(1).len() <= 12, "{:?}", driver.actions);
+    driver.hosts[0] = Closed;
+    driver.close_session(0, CloseCode::ConnectionLost);
+    driver.run_for(2_000);
+    let times = driver.list_connect_times(1);
+    assert!(times[0] <= 20 && times.len() >= 10, "{times:?}");
+}
+
+#[test]
 fn refused_standby_session_is_redialled() {
     let mut driver = Driver::for_client(&[Open, Closing(CloseCode::Unauthenticated)]);
     driver.run_for(3_000);
