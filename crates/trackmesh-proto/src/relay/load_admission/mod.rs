@@ -17,6 +17,9 @@ use crate::{CloseCode, CloseReason, CpuLoad, Rate, Scope, SessionId, Timestamp};
 const MIN_WRITE_COST_BYTES: u64 = 8192;
 /// The share of the measured capacity that subscribers may take.
 const MAX_DEMAND_RATIO: f32 = 0.9;
+/// That share while the relay never sleeps. It then serves backlogs in large writes, which overstates what it can send on time.
+const MAX_SATURATED_DEMAND_RATIO: f32 = 0.75;
+const SATURATED_UTILIZATION: f32 = 0.95;
 /// Fixed costs dominate a sample below this utilization, so the capacity is at most twice its throughput.
 const MIN_SAMPLE_UTILIZATION: f32 = 0.5;
 /// The weight of a sample in the capacity of a relay that was already busy. Other samples can only raise it.
@@ -70,6 +73,7 @@ pub(super) struct LoadAdmission {
     demand: u64,
     capacity: f32,
     is_busy: bool,
+    is_saturated: bool,
     /// The end of the last sample, and the bytes and the least cost of the writes until then.
     sampled_at: Timestamp,
     totals: [u64; 2],
@@ -196,6 +200,7 @@ impl LoadAdmission {
             false => self.capacity.max(estimate),
         };
         self.is_busy = utilization >= BUSY_UTILIZATION;
+        self.is_saturated = utilization >= SATURATED_UTILIZATION;
 
         while let Some(&id) = self.waiting.front() {
             let session = &self.sessions[id.into()];
@@ -216,9 +221,8 @@ impl LoadAdmission {
 
     fn get_limit(&self, context: &Context) -> u64 {
         let min_limit = if self.is_busy { MIN_BUSY_LIMIT } else { MIN_IDLE_LIMIT };
-        ((self.capacity * MAX_DEMAND_RATIO) as u64)
-            .max(min_limit)
-            .min(context.limits.max_output_bytes_per_second as u64)
+        let ratio = if self.is_saturated { MAX_SATURATED_DEMAND_RATIO } else { MAX_DEMAND_RATIO };
+        ((self.capacity * ratio) as u64).max(min_limit).min(context.limits.max_output_bytes_per_second as u64)
     }
 
     fn exceeds_configured_limit(&self, context: &Context) -> bool {
