@@ -12,6 +12,11 @@ const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(500);
 /// So many wake-ups may come sooner, so a thread at light load never waits.
 const MAX_WAKE_BURST: u32 = 40;
 
+/// A saturated thread must finish the tasks of one poll before the next. Otherwise its queue of 256 overflows into
+/// another that is rarely served, and some clients do not run for seconds.
+const MAX_IO_EVENT_COUNT: usize = 64;
+const TASKS_PER_IO_POLL: u32 = 1_024;
+
 /// Dropping the pool cancels its tasks.
 pub(crate) struct RuntimePool {
     thread_name: String,
@@ -34,6 +39,8 @@ impl RuntimePool {
             builder
                 .worker_threads(1)
                 .thread_name(&self.thread_name)
+                .max_io_events_per_tick(MAX_IO_EVENT_COUNT)
+                .event_interval(TASKS_PER_IO_POLL)
                 .on_thread_park(limit_wake_rate)
                 .enable_all();
             self.runtimes.push(builder.build().context("cannot start a runtime")?);

@@ -72,6 +72,11 @@ fn detect_cpu_shortage(now: Timestamp) -> bool {
         .with_borrow_mut(|(monitor, file)| monitor.detect_shortage(now, || read_thread_times(file.as_mut()?)))
 }
 
+/// Returns whether the calling thread hardly slept in its last sample.
+pub fn is_thread_saturated() -> bool {
+    MONITOR.with_borrow(|(monitor, _)| monitor.is_saturated())
+}
+
 fn read_thread_times(schedstat: &mut File) -> Option<ThreadTimes> {
     // The file has three 64-bit decimal numbers.
     let mut buffer = [0; 64];

@@ -28,7 +28,7 @@ pub use congestion_control::{CongestionControl, warn_if_bbr_unavailable};
 pub use connection::{Connection, NonBlockingSocket, ReadStatus};
 pub use connector::{Connector, DialEvent};
 pub use cpu_limit::read_cpu_limit;
-pub use cpu_monitor::{CpuSample, report_cpu_saturation, sample_cpu};
+pub use cpu_monitor::{CpuSample, is_thread_saturated, report_cpu_saturation, sample_cpu};
 pub use cpu_placement::{get_current_core, leave_core};
 pub use dial::{dial_plaintext, dial_tls, dial_tls_host};
 pub use memory::{compute_default_cache_bytes, read_memory_limit};

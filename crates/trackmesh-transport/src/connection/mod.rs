@@ -105,10 +105,23 @@ impl<S: NonBlockingSocket> Connection<S> {
     ///
     /// Call it once without waiting for readiness, because the handshake may have read the first input.
     pub fn read(&mut self, handle_input: impl FnOnce(&[u8])) -> io::Result<ReadStatus> {
+        self.read_with(S::try_read, handle_input)
+    }
+
+    /// Like [`Self::read`], but it also finds input of which the runtime has not yet been told.
+    pub fn read_unready(&mut self, handle_input: impl FnOnce(&[u8])) -> io::Result<ReadStatus> {
+        self.read_with(|socket, buffer| io::Read::read(&mut &*socket.as_socket_ref(), buffer), handle_input)
+    }
+
+    fn read_with(
+        &mut self,
+        read_socket: impl FnOnce(&S, &mut [u8]) -> io::Result<usize>,
+        handle_input: impl FnOnce(&[u8]),
+    ) -> io::Result<ReadStatus> {
         READ_BUFFERS.with_borrow_mut(|[received, plaintext]| {
             let unopened = self.state.tls.as_mut().map(RecordLayer::take_unopened).unwrap_or_default();
             received[..unopened.len()].copy_from_slice(&unopened);
-            let read_result = self.socket.try_read(&mut received[unopened.len()..]);
+            let read_result = read_socket(&self.socket, &mut received[unopened.len()..]);
             let received = &received[..unopened.len() + read_result.as_ref().unwrap_or(&0)];
             self.state
                 .bbr_supervisor

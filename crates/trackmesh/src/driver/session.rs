@@ -42,12 +42,19 @@ impl Session {
     }
 
     /// Passes available input to the state machine. Unless it returns `Full`, further input wakes the task.
-    pub fn read_input<R: Role>(&mut self, context: &mut Context<'_>, shared: &Shared<R>) -> ReadStatus {
-        if std::mem::replace(&mut self.has_read, true) && !self.is_readable(context) {
+    /// With `ignores_readiness`, it reads a socket that the runtime has not reported.
+    pub fn read_input<R: Role>(
+        &mut self,
+        context: &mut Context<'_>,
+        shared: &Shared<R>,
+        ignores_readiness: bool,
+    ) -> ReadStatus {
+        let is_ready = !std::mem::replace(&mut self.has_read, true) || self.is_readable(context);
+        if !(is_ready || ignores_readiness) {
             return ReadStatus::Empty;
         }
         let (mut is_alert, mut has_input) = (false, false);
-        let result = self.connection.read(|input| {
+        let handle_input = |input: &[u8]| {
             is_alert =
                 !std::mem::replace(&mut self.has_had_input, true) && input.starts_with(&TLS_ALERT_PREFIX);
             if !is_alert {
@@ -55,7 +62,12 @@ impl Session {
                 shared.lock().role.get_endpoint().handle_input(read_clock(), self.id, input);
                 has_input = true;
             }
-        });
+        };
+        let result = if is_ready {
+            self.connection.read(handle_input)
+        } else {
+            self.connection.read_unready(handle_input)
+        };
         let detail = match result {
             _ if is_alert => "the relay requires TLS, and no CA is configured".into(),
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => {

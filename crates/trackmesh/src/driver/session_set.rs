@@ -1,11 +1,12 @@
 //! One step of the state machine and all its connections, in the call order of [`Endpoint`].
 
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use tokio::task::JoinSet;
 use trackmesh_proto::{Endpoint, SessionEvent, SessionId, SessionOptions, Timestamp};
-use trackmesh_transport::{ReadStatus, read_clock, report_cpu_saturation};
+use trackmesh_transport::{ReadStatus, is_thread_saturated, read_clock, report_cpu_saturation};
 
 use super::dialler::Connection;
 use super::session::Session;
@@ -14,12 +15,17 @@ use super::timer::Timer;
 use super::{Role, Shared};
 use crate::{CloseCode, CloseReason};
 
+/// Exceeds the interval of heartbeats, and is well below the silence that makes a session unusable.
+const MAX_READ_INTERVAL: Duration = Duration::from_millis(400);
+
 pub(super) struct SessionSet {
     /// A relay and one fallback need no allocation of their own, which each step would have to load.
     sessions: SmallVec<[Session; 2]>,
     /// The connections of closed sessions, which are delivering `CLOSE`.
     shutdowns: JoinSet<()>,
     timer: Timer,
+    /// When a socket was last read.
+    read_at: Timestamp,
 }
 
 pub(super) enum StepEvent {
@@ -30,7 +36,12 @@ pub(super) enum StepEvent {
 
 impl SessionSet {
     pub fn new() -> Self {
-        Self { sessions: SmallVec::new(), shutdowns: JoinSet::new(), timer: Timer::new() }
+        Self {
+            sessions: SmallVec::new(),
+            shutdowns: JoinSet::new(),
+            timer: Timer::new(),
+            read_at: Timestamp::ZERO,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -68,11 +79,17 @@ impl SessionSet {
         // An edit travels to the relay while the input is processed.
         self.encode_output(&mut state, now);
         drop(state);
+        // A saturated runtime runs timers on time and reports sockets late, which would look like a silent relay.
+        let ignores_readiness =
+            !has_input && now >= self.read_at + MAX_READ_INTERVAL && is_thread_saturated();
+        if has_input || ignores_readiness {
+            self.read_at = now;
+        }
         let mut read_status = ReadStatus::Empty;
         for session in &mut self.sessions {
             session.flush_output(context);
             if should_read {
-                read_status = read_status.max(session.read_input(context, shared));
+                read_status = read_status.max(session.read_input(context, shared, ignores_readiness));
             }
         }
 
