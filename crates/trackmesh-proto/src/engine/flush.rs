@@ -23,7 +23,7 @@ impl<R: Role> Engine<R> {
     pub fn set_cpu_load(&mut self, load: CpuLoad) {
         if load.sampled_at >= self.cpu_sampled_at + SAMPLE_INTERVAL {
             self.cpu_sampled_at = load.sampled_at;
-            self.node.context.deferred.set_cpu_load(load, self.role.count_links());
+            self.node.context.deferred.set_cpu_load(load, self.role.count_links(), self.node.sessions.len());
             self.node.context.local_health.set_cpu_load(load);
             self.node.context.joins.history.load =
                 self.node.context.local_health.measure_load(self.node.now());

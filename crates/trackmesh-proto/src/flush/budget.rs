@@ -27,10 +27,14 @@ const SATURATED_RATIOS: Range<f32> = 0.75..0.9;
 const MAX_STRETCH_FACTOR: f32 = 5.0;
 const STRETCH_MULTIPLIERS: Range<f32> = 0.9..1.5;
 /// The host's load rises from 0 to 1 between these utilizations of its cores.
-const HOST_BUSY_RATIOS: Range<f32> = 0.15..0.3;
+const HOST_BUSY_RATIOS: Range<f32> = 0.25..0.6;
+/// The same for a relay of a large mesh, whose writes wake many relays.
+const MESH_HOST_BUSY_RATIOS: Range<f32> = 0.15..0.3;
 /// Between these, a host that still lacks idle cores stretches the delays of subscribers by up to this factor.
 const HOST_SHORTAGE_RATIOS: Range<f32> = 0.35..0.55;
 const MAX_HOST_STRETCH_FACTOR: f32 = 3.0;
+/// Between these it stretches them further, as a saturated thread does.
+const HOST_SATURATION_RATIOS: Range<f32> = 0.93..0.99;
 /// The weight of one sample in that utilization.
 const HOST_SAMPLE_WEIGHT: f32 = 0.5;
 
@@ -39,6 +43,7 @@ const HOST_SAMPLE_WEIGHT: f32 = 0.5;
 pub(super) struct WriteBudget {
     thread_load: f32,
     host_busy_ratio: f32,
+    pub is_in_large_mesh: bool,
     stretch_factor: f32,
     /// The factor that the load applies to the rates and the capacity.
     scale: f32,
@@ -54,6 +59,7 @@ impl Default for WriteBudget {
         Self {
             thread_load,
             host_busy_ratio,
+            is_in_large_mesh: false,
             stretch_factor: 1.0,
             scale: 1.0,
             rate: BASE_RATE,
@@ -66,12 +72,14 @@ impl Default for WriteBudget {
 impl WriteBudget {
     /// Returns 0 if the thread and its host have CPU time to spare, and at most 1.
     pub fn get_load(&self) -> f32 {
-        self.locate_host_ratio(HOST_BUSY_RATIOS).max(self.thread_load)
+        self.locate_host_ratio(if self.is_in_large_mesh { MESH_HOST_BUSY_RATIOS } else { HOST_BUSY_RATIOS })
+            .max(self.thread_load)
     }
 
     /// Returns 1, or more while the writes of full load leave the host too few idle cores for a surge of joins.
     pub fn get_host_stretch_factor(&self) -> f32 {
         1.0 + (MAX_HOST_STRETCH_FACTOR - 1.0) * self.locate_host_ratio(HOST_SHORTAGE_RATIOS)
+            + (MAX_STRETCH_FACTOR - MAX_HOST_STRETCH_FACTOR) * self.locate_host_ratio(HOST_SATURATION_RATIOS)
     }
 
     /// Returns 0 at the start of the range, and 1 at its end.

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use self::budget::WriteBudget;
+use crate::session::MAX_UNCROWDED_SESSIONS;
 use crate::slot::{Slot, SlotQueue};
 use crate::{CpuLoad, Timers, Timestamp};
 
@@ -22,6 +23,8 @@ const MAX_SUBSCRIBER_DELAY: Duration = Duration::from_millis(40);
 const WRITE_INTERVAL: Duration = Duration::from_micros(40);
 /// The links of a loaded relay, and the subscribers of a busy host, wait this long for each: 5,000 writes a second.
 const LOADED_WRITE_INTERVAL: Duration = Duration::from_micros(200);
+/// A relay with more links counts as part of a large mesh.
+const MAX_SMALL_MESH_LINKS: usize = 8;
 /// A group that starts this soon after an edit may have been the newest at that edit.
 const JOIN_DURATION: Duration = Duration::from_millis(250);
 /// The writes that share one wake-up, if that many sessions wait.
@@ -73,6 +76,8 @@ pub(crate) struct FlushQueue {
     subscriber_delay: Duration,
     /// What the number of links calls for. Above [`LINK_DELAY`], they are mostly the last links of their paths.
     hub_delay: Duration,
+    /// Whether the relay has many sessions, however few this thread serves.
+    is_crowded: bool,
     /// The earliest time that [`Timers::flush_interval`] allows for the next flush.
     next_flush_at: Timestamp,
     /// The last result of [`Self::flush_sessions`].
@@ -147,8 +152,10 @@ impl FlushQueue {
         self.subscriber_delay
     }
 
-    /// `link_count` is that of the whole relay.
-    pub fn set_cpu_load(&mut self, load: CpuLoad, link_count: usize) {
+    /// The counts are those of the whole relay.
+    pub fn set_cpu_load(&mut self, load: CpuLoad, link_count: usize, session_count: usize) {
+        self.budget.is_in_large_mesh = link_count > MAX_SMALL_MESH_LINKS;
+        self.is_crowded = session_count > MAX_UNCROWDED_SESSIONS;
         self.budget.handle_cpu_load(load);
         self.hub_delay = (LOADED_WRITE_INTERVAL * link_count as u32).mul_f32(self.budget.get_load());
     }
@@ -267,9 +274,9 @@ impl FlushQueue {
         // Writes would otherwise take all the time that handshakes and joins need.
         let thread_delay =
             delay.mul_f32(self.budget.get_stretch_factor()).min(WRITE_INTERVAL * subscriber_count);
-        let host_delay = delay
-            .mul_f32(self.budget.get_host_stretch_factor())
-            .min(LOADED_WRITE_INTERVAL * subscriber_count);
+        let max_host_delay =
+            if self.is_crowded { Duration::MAX } else { LOADED_WRITE_INTERVAL * subscriber_count };
+        let host_delay = delay.mul_f32(self.budget.get_host_stretch_factor()).min(max_host_delay);
         [group_start_delay, link_delay, delay.max(thread_delay).max(host_delay)]
     }
 }

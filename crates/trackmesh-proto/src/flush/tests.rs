@@ -32,6 +32,7 @@ impl Driver {
             self.queue.set_cpu_load(
                 CpuLoad { sampled_at, run_ratio, wait_ratio: 0.0, host_busy_ratio },
                 link_count,
+                self.unwritten.len(),
             );
         }
     }
@@ -87,8 +88,9 @@ fn small_frames_beyond_the_budget_wait_until_they_fill_a_packet() {
 
 #[test]
 fn busy_thread_or_host_spreads_few_writes_over_the_longest_delay() {
-    for (run_ratio, host_busy_ratio) in [(0.89, 0.0), (0.05, 0.35)] {
+    for (run_ratio, host_busy_ratio, link_count) in [(0.89, 0.0, 0), (0.05, 0.35, 9)] {
         let mut driver = Driver::new(4_000, false);
+        (0..link_count).for_each(|index| driver.queue.open_session(Slot(4_000 + index), true));
         driver.add_samples(3, run_ratio, host_busy_ratio);
         let totals = driver.run(20, 100, FlushQueue::push);
         assert!(totals.write_count <= 4_000 * 26 && totals.max_delay <= MAX_SUBSCRIBER_DELAY, "{totals:?}");
@@ -117,9 +119,10 @@ fn load_delays_neither_links_nor_the_group_starts_of_joins() {
 
 #[test]
 fn host_without_idle_cores_stretches_the_delay_only_of_many_subscribers() {
-    for (session_count, max_write_count, max_delay_ms) in [(100, 2_700, 40), (4_000, 34_000, 120)] {
+    let cases = [(100, 0.9, 2_700, 40), (4_000, 0.9, 34_000, 120), (4_000, 1.0, 21_000, 200)];
+    for (session_count, host_busy_ratio, max_write_count, max_delay_ms) in cases {
         let mut driver = Driver::new(session_count, false);
-        driver.add_samples(4, 0.3, 0.9);
+        driver.add_samples(8, 0.3, host_busy_ratio);
         let totals = driver.run(20, 100, FlushQueue::push);
         assert!(totals.write_count <= max_write_count, "{totals:?}");
         assert!(totals.max_delay <= (max_delay_ms + 1) * MILLISECOND, "{totals:?}");
