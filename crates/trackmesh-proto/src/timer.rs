@@ -4,6 +4,7 @@ use crate::OriginId;
 use crate::Scope;
 use std::collections::BTreeMap;
 
+use crate::cache::prefetch;
 use crate::ids::TrackId;
 use crate::slot::Slot;
 use crate::{SessionId, Timestamp};
@@ -133,6 +134,17 @@ pub(crate) struct TimerTable {
 impl TimerTable {
     pub fn get(&self, timer: Timer) -> Option<Timestamp> {
         self.positions.get(&timer).map(|position| position.0)
+    }
+
+    /// Starts to load the first entries. A viewer has no others.
+    pub fn prefetch_entries(&self) {
+        let queued = self.queues.iter().filter_map(BTreeMap::first_key_value);
+        for (position, timer) in
+            queued.chain(self.positions.first_key_value().map(|entry| (entry.1, entry.0)))
+        {
+            prefetch(position);
+            prefetch(timer);
+        }
     }
 
     /// Sets or replaces the deadline of `timer`.

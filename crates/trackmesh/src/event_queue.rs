@@ -17,7 +17,7 @@ const MAX_QUEUED_BYTES: usize = 1024 * 1024;
 /// About 100 small frames share one lock, and a slow application still frees room often.
 const MAX_EVENT_BATCH_BYTES: usize = 32 * 1024;
 /// Holds what a viewer receives in one write.
-const MIN_BATCH_LENGTH: usize = 8;
+const MIN_BATCH_LENGTH: usize = 12;
 
 /// An event, or the close of the session that carried the events before it.
 #[derive(Clone, Debug, Eq, PartialEq)]

@@ -10,7 +10,7 @@ mod tests;
 
 use std::sync::atomic::AtomicU32;
 
-pub(crate) use buffer::{prefetch, prefetch_for_write, prefetch_slice};
+pub(crate) use buffer::{prefetch, prefetch_empty_queue, prefetch_for_write, prefetch_slice};
 pub(crate) use group_index::GroupIndex;
 pub(crate) use log::{Log, Retention};
 pub(crate) use segment::{

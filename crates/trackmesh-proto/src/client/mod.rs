@@ -139,6 +139,10 @@ impl Client {
         Node::new(Context::new(now, timers, self.config.limits.clone()))
     }
 
+    pub fn prefetch_links(&self) {
+        self.links.iter().take(2).for_each(crate::cache::prefetch);
+    }
+
     pub fn get_config(&self) -> &ClientConfig {
         &self.config
     }

@@ -26,16 +26,18 @@ impl Client {
     }
 
     fn may_fail_over(&self, node: &Node) -> bool {
+        // A delay from a shortage of CPU must not add heartbeats to relays that may share it.
+        let is_explained = |session: &Session| session.has_shortage(&node.context);
         let is_lagging = |link: &Link| {
             link.is_active()
-                // Lag from a shortage of CPU must not add heartbeats to relays that may share it.
-                && !node.sessions[link.slot].peer_health.is_short_of_cpu
+                && !is_explained(&node.sessions[link.slot])
                 && (link.lag.has_queue(node.now()) || self.overloads.has_reports(link.relay_index))
         };
         self.links.iter().any(is_lagging)
             || self.primary.and_then(|slot| node.sessions.get(slot)).is_none_or(|session| {
                 let max_silence = session.get_expected_interval(node.timers()) + SUSPICION_DELAY;
-                !session.is_working() || session.detector.get_silence(node.now()) > max_silence
+                !session.is_working()
+                    || (session.detector.get_silence(node.now()) > max_silence && !is_explained(session))
             })
     }
 }

@@ -42,6 +42,9 @@ impl<R: Role> Engine<R> {
         let Some(slot) = self.node.find_slot(id) else { return };
         self.node.context.budget = WorkBudget::default();
         self.process_input(slot, input);
+        if R::IS_CLIENT {
+            self.run_timers_early(slot);
+        }
     }
 
     pub fn has_input_capacity(&self, id: SessionId) -> bool {
@@ -276,9 +279,11 @@ impl<R: Role> Engine<R> {
                 {
                     self.node.context.urgent.push(slot);
                 }
-                session
-                    .send_window
-                    .handle_ack(session.get_progress(now), Chunk::decode_delay(session.link_delay.inbound));
+                // A window would add a `PING` and an `ACK` to each write of a relay that reads its clients late.
+                let may_limit = session.heartbeats.get_local_request().is_zero()
+                    || !session.has_shortage(&self.node.context);
+                let inbound_delay = Chunk::decode_delay(session.link_delay.inbound);
+                session.send_window.handle_ack(session.get_progress(now), inbound_delay, may_limit);
                 self.role.handle_ack(&mut self.node.context, slot, bytes_read);
                 self.report_link_delays(slot, 0);
             }

@@ -21,7 +21,7 @@ const DENSE_TICK_COUNT: u32 = 8;
 const ACK_LEAD_TICKS: u32 = 3;
 
 /// Returns whether a shortage of CPU at the relay may explain the silence of a client's session. A close would only add a
-/// handshake to that shortage. The session still becomes unusable, so a client with a fallback moves as soon.
+/// handshake to that shortage. The session still becomes unusable, so a client with a fallback moves.
 fn is_shortage_likely(session: &Session, context: &Context, is_client: bool) -> bool {
     match is_client {
         true => session.peer.is_none() || session.peer_health.is_short_of_cpu,
@@ -65,16 +65,25 @@ impl<R: Role> Engine<R> {
         while self.node.context.budget.has_capacity()
             && let Some((time, slot)) = self.check_schedule.pop_expired(self.node.now())
         {
-            let session = self.node.sessions.get_local_mut(slot);
-            if session
-                .is_some_and(|session| session.heartbeats.check_at.take_if(|valid| *valid == time).is_some())
-            {
-                self.node.context.budget.spend(Work::Visit, 1);
-                self.check_session(slot, self.node.now().duration_since(time));
-            }
+            self.run_check(slot, time, self.node.now());
         }
+        self.schedule_next_check();
+    }
+
+    pub(super) fn schedule_next_check(&mut self) {
         if let Some(time) = self.check_schedule.get_next_time() {
             self.node.context.timer_table.set(Timer::Liveness, time);
+        }
+    }
+
+    /// Runs the check that was scheduled for `time`, if that is still valid. It sends an `ACK` that is due by `horizon`.
+    pub(super) fn run_check(&mut self, slot: Slot, time: Timestamp, horizon: Timestamp) {
+        let session = self.node.sessions.get_local_mut(slot);
+        if session
+            .is_some_and(|session| session.heartbeats.check_at.take_if(|valid| *valid == time).is_some())
+        {
+            self.node.context.budget.spend(Work::Visit, 1);
+            self.check_session(slot, self.node.now().duration_since(time), horizon);
         }
     }
 
@@ -98,14 +107,14 @@ impl<R: Role> Engine<R> {
     }
 
     /// Examines a session, `delay` later than scheduled.
-    fn check_session(&mut self, slot: Slot, delay: Duration) {
+    fn check_session(&mut self, slot: Slot, delay: Duration, horizon: Timestamp) {
         self.update_heartbeat_request(slot);
         let Some(mut deadline) = self.check_timeouts(slot, delay) else { return };
         if self.node.sessions[slot].peer.is_some() {
             let ack_deadline = self.get_ack_deadline(slot);
             let last_tick = self.check_schedule.round_down(ack_deadline, self.get_tick_duration());
             let context = &mut self.node.context;
-            if context.now >= last_tick {
+            if horizon >= last_tick {
                 // The write schedules the next heartbeat.
                 self.node.sessions[slot].heartbeats.is_ack_due = true;
                 context.urgent.push(slot);
@@ -119,8 +128,26 @@ impl<R: Role> Engine<R> {
         self.schedule_check(slot, deadline);
     }
 
+    /// A client whose relays are all dense and short of CPU waits longer. Its move would only add to their work.
+    #[inline]
+    fn get_unusable_timeout(&self, slot: Slot) -> Duration {
+        let (sessions, timers) = (&self.node.sessions, self.node.timers());
+        let is_overloaded = |session: &Session| {
+            session.peer_health.is_short_of_cpu && !session.heartbeats.peer_request.is_zero()
+        };
+        match R::IS_CLIENT
+            && sessions.len() > 1
+            && sessions[slot].is_usable
+            && sessions.iter().all(is_overloaded)
+        {
+            true => timers.close_timeout,
+            false => timers.unusable_timeout,
+        }
+    }
+
     /// Updates the usability of a session, and returns its next deadline. Returns `None` if it closes the session.
     fn check_timeouts(&mut self, slot: Slot, delay: Duration) -> Option<Timestamp> {
+        let unusable_timeout = self.get_unusable_timeout(slot);
         let (session, context) = (&mut self.node.sessions[slot], &mut self.node.context);
         let (now, timers, id) = (context.now, &context.timers, session.id);
         let (base_interval, interval) =
@@ -136,7 +163,7 @@ impl<R: Role> Engine<R> {
             close_timeout = close_timeout.max(timers.close_timeout.saturating_mul(9) / 4);
         }
         let close_timeout = close_timeout.saturating_add(extension);
-        let unusable_at = since + timers.unusable_timeout.saturating_add(extension);
+        let unusable_at = since + unusable_timeout.saturating_add(extension);
         let close_at = since + close_timeout;
         let is_usable = now < unusable_at;
         // The peer's answer may be among the input that waits for the core, or has waited for as long as this check.
@@ -211,7 +238,8 @@ impl<R: Role> Engine<R> {
     fn get_ack_deadline(&self, slot: Slot) -> Timestamp {
         let (session, context) = (&self.node.sessions[slot], &self.node.context);
         let ignores_request = !session.heartbeats.peer_request.is_zero()
-            && (session.has_link_delay(context.now, &context.timers) || self.role.needs_round_trips(session));
+            && ((session.has_link_delay(context.now, &context.timers) && !session.has_shortage(context))
+                || self.role.needs_round_trips(session));
         session.heartbeats.get_ack_deadline(&context.timers, session.bytes_read, ignores_request)
     }
 

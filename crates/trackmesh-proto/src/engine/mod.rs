@@ -2,6 +2,7 @@
 //! A [`Role`] adds what is particular to a relay, a publisher, a subscriber or a watcher.
 
 mod check_schedule;
+mod early_timers;
 mod flush;
 mod handoff;
 mod input;

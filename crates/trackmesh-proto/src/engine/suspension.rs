@@ -32,6 +32,10 @@ struct ClockReading {
 }
 
 impl<R: Role> Engine<R> {
+    pub fn prefetch_clock_readings(&self) {
+        self.clock_correction.readings.iter().take(2).for_each(crate::cache::prefetch);
+    }
+
     /// Advances the clock if the relay in `slot`, whose clock is at `time_ms`, has run for longer than this process
     /// since its last `CLOCK` on any session.
     pub(super) fn correct_suspension(&mut self, slot: Slot, time_ms: u64) {

@@ -26,6 +26,8 @@ use std::time::Duration;
 
 /// The cost of a link that neither end has configured.
 const DEFAULT_LINK_COST: u32 = 10;
+/// A delay can outlast the shortage of CPU that caused it by this long.
+const SHORTAGE_BACKLOG_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct Session {
@@ -121,6 +123,13 @@ impl Session {
     #[inline]
     pub fn get_expected_interval(&self, timers: &Timers) -> Duration {
         self.get_heartbeat_interval(timers).max(self.heartbeats.get_local_request())
+    }
+
+    /// Returns whether either end is short of CPU, so that a delay says nothing about the link.
+    #[inline]
+    pub fn has_shortage(&self, context: &crate::context::Context) -> bool {
+        self.peer_health.is_short_of_cpu
+            || context.local_health.has_shortage_since(context.now.saturating_sub(SHORTAGE_BACKLOG_DURATION))
     }
 
     /// Returns whether either direction has a queue, which the peer can follow only with frequent `ACK`s (L6, L7).

@@ -130,8 +130,8 @@ impl SendWindow {
         Duration::try_from_secs_f32(seconds).map_or(reported_delay, |delay| delay.min(reported_delay))
     }
 
-    /// Handles an `ACK` that has waited for `inbound_delay` behind the peer's own output.
-    pub fn handle_ack(&mut self, progress: Progress, inbound_delay: Duration) {
+    /// Handles an `ACK` that has waited for `inbound_delay` behind the peer's own output. Only with `may_limit` does it start a limit.
+    pub fn handle_ack(&mut self, progress: Progress, inbound_delay: Duration, may_limit: bool) {
         let (now, start) = (progress.time, self.round_start);
         if let Some((_, sent_at)) = self.probe.take_if(|probe| probe.0 <= progress.acknowledged_bytes) {
             let round_trip = now.duration_since(sent_at + inbound_delay);
@@ -170,7 +170,8 @@ impl SendWindow {
                 limit.window_bytes = window_bytes.max(min_bytes);
                 limit.peak_window_bytes = limit.peak_window_bytes.max(limit.window_bytes);
             }
-            None if has_queue
+            None if may_limit
+                && has_queue
                 && had_queue
                 && progress.sent_bytes - progress.acknowledged_bytes > window_bytes =>
             {

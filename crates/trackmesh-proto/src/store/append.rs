@@ -265,6 +265,12 @@ impl TrackStore {
         appends.len()
     }
 
+    /// Prefetches what the next append writes to, other than its track.
+    #[inline]
+    pub fn prefetch_appends(&mut self) {
+        crate::cache::prefetch_empty_queue(&mut self.writer.get_state().appends);
+    }
+
     /// Commits the oldest append, and returns it.
     #[inline]
     pub fn commit_append(&mut self, now: Timestamp) -> Option<Append> {

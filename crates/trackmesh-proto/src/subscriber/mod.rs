@@ -32,7 +32,6 @@ use crate::client::{TokenSizeError, check_token};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::status::{Metrics, SessionStatus};
-use crate::timer::Timer;
 use crate::wire::Edit;
 use crate::{ClientConfig, Epoch, Path, Prefix, PrefixSet, Scope, Timestamp};
 
@@ -198,14 +197,16 @@ impl SubscriberCore {
     pub fn prefetch_state(&mut self) {
         prefetch(self);
         let Engine { node, role, .. } = &mut self.0;
-        role.get_inbound_tracks().prefetch_links();
-        role.client
-            .get_primary()
-            .and_then(|slot| node.sessions.get(slot))
-            .inspect(|session| prefetch(*session));
-        std::hint::black_box(node.context.timer_table.get(Timer::Heartbeat));
+        role.get_consumer_and_inbound_tracks().1.prefetch_links();
+        role.client.prefetch_links();
+        let session = role.client.get_primary().and_then(|slot| node.sessions.get(slot));
+        session.inspect(|session| prefetch(*session));
+        node.context.timer_table.prefetch_entries();
         role.get_consumer_mut().prefetch_subscriptions();
         role.get_inbound_tracks().prefetch_tracks();
+        let session = role.client.get_primary().and_then(|slot| node.sessions.get(slot));
+        session.and_then(|session| session.peer.as_deref()).inspect(|peer| prefetch(*peer));
+        self.0.prefetch_clock_readings();
     }
 
     /// Tells the state machine that the driver has stopped reading the socket because the

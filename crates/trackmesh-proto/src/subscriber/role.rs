@@ -505,10 +505,11 @@ impl<C: Consumer> Role for Receiver<C> {
 
     fn handle_ack(&mut self, context: &mut Context, slot: Slot, _bytes_read: u64) {
         self.inbound_tracks.handle_ack(context.now, slot);
-        if self
-            .inbound_tracks
-            .iter_unlisted_prefixes(slot)
-            .any(|prefix| self.interest.applied.contains(prefix) && !self.unsynced.contains(prefix))
+        if !self.inbound_tracks.check_listings(slot)
+            && self
+                .inbound_tracks
+                .iter_unlisted_prefixes(slot)
+                .any(|prefix| self.interest.applied.contains(prefix) && !self.unsynced.contains(prefix))
             && self.unfinished_cut.is_none()
         {
             self.client.record_overload(context, slot, Overload::Listing, OverloadReport::default());

@@ -208,3 +208,52 @@ fn intermittent_shortage_of_a_dense_relay_is_reported_to_idle_clients_once() {
     let count = count_batches(world) - old_count;
     assert!(count <= 5 * clients.len(), "{count} writes");
 }
+
+/// Returns two dense edges, and a subscriber of both.
+fn start_dense_viewer(simulation: &mut Simulation) -> Result<([NodeId; 2], NodeId, TrackId)> {
+    let (edges, viewer, track) = start_viewer(simulation, Duration::ZERO)?;
+    (0..64).for_each(|index| _ = simulation.world.add_subscriber(&format!("idle-{index}"), &edges));
+    simulation.run_for(seconds(2))?;
+    Ok((edges, viewer, track))
+}
+
+#[test]
+fn viewer_stays_on_a_late_relay_only_if_its_fallback_is_short_of_cpu_too() {
+    run_cases([(1, 1), (2, 0)], |simulation, &(short_count, expected_move_count)| {
+        let (edges, viewer, _) = start_dense_viewer(simulation)?;
+        let count_moves = |world: &World| world.get_metrics(viewer).counters["standby_sessions_activated"];
+        let old_count = count_moves(&simulation.world);
+        edges[..short_count].iter().for_each(|edge| set_cpu_shortage(&mut simulation.world, *edge, true));
+        simulation.run_for(seconds(1))?;
+        simulation.begin_faults();
+        simulation.world.pause_node(edges[0]);
+        simulation.run_for(millis(1_500))?;
+        let move_count = count_moves(&simulation.world) - old_count;
+        ensure!(move_count == expected_move_count, "{move_count} moves");
+        simulation.run_for(millis(600))?;
+        ensure!(count_moves(&simulation.world) == old_count + 1, "the viewer has not moved");
+        Ok(())
+    });
+}
+
+#[test]
+fn delay_from_a_shortage_of_cpu_adds_no_heartbeat() {
+    run_cases([()], |simulation, ()| {
+        let ([active, standby], viewer, _) = start_dense_viewer(simulation)?;
+        [active, standby].into_iter().for_each(|edge| set_cpu_shortage(&mut simulation.world, edge, true));
+        simulation.run_for(seconds(1))?;
+        simulation.begin_faults();
+        let world = &mut simulation.world;
+        let count_batches = |world: &World| world.get_metrics(viewer).counters["batches_sent"];
+        let (old_count, old_bytes) = (count_batches(world), world.get_written_bytes(standby, viewer));
+        for _ in 0..20 {
+            world.pause_node(active);
+            world.run_for(millis(450));
+            world.resume_node(active);
+            world.run_for(millis(50));
+        }
+        let byte_count = world.get_written_bytes(standby, viewer) - old_bytes;
+        ensure!(byte_count <= 40, "the standby has sent {byte_count} bytes");
+        check_at_most("the viewer's writes", count_batches(world) - old_count, 18)
+    });
+}

@@ -141,6 +141,7 @@ impl InboundTracks {
     }
 
     fn handle_requester_events(&mut self, now: Timestamp, slot: Slot) {
+        self.links.iter_mut().for_each(|link| link.is_listed = false);
         while let Some(event) = find_requester(&mut self.links, slot).ok().and_then(Requester::poll_event) {
             match event {
                 RequesterEvent::EditApplied { .. } => {

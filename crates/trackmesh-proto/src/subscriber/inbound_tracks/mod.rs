@@ -66,6 +66,8 @@ struct Link {
     heartbeat_interval: Duration,
     has_requested_rates: bool,
     has_changed_scopes: bool,
+    /// Whether its listings were complete when last examined, and no message has arrived since.
+    is_listed: bool,
 }
 
 #[derive(Debug)]
@@ -175,6 +177,14 @@ impl InboundTracks {
             && self.links.iter().all(|link| !link.is_working || self.is_link_synced(link, prefix))
     }
 
+    /// Returns whether [`Self::iter_unlisted_prefixes`] is empty. It is cheap enough for each `ACK`.
+    pub fn check_listings(&mut self, slot: Slot) -> bool {
+        let Some(index) = self.links.iter().position(|link| link.slot == slot) else { return true };
+        self.links[index].is_listed =
+            self.links[index].is_listed || self.iter_unlisted_prefixes(slot).next().is_none();
+        self.links[index].is_listed
+    }
+
     /// Iterates over the prefixes in force on the session in `slot` whose listing there is incomplete.
     pub fn iter_unlisted_prefixes(&self, slot: Slot) -> impl Iterator<Item = &Prefix> {
         self.links.iter().filter(move |link| link.slot == slot).flat_map(|link| {
@@ -208,6 +218,7 @@ impl InboundTracks {
                 heartbeat_interval: context.timers.heartbeat_interval,
                 has_requested_rates: false,
                 has_changed_scopes: false,
+                is_listed: false,
             });
         }
         if let Some(link) =

@@ -3,18 +3,20 @@
 use std::hint::black_box;
 
 use super::InboundTracks;
-use crate::cache::prefetch;
+use crate::cache::{prefetch, prefetch_empty_queue};
 
 /// A subscriber with more tracks has input for only some of them, which prefetches its own state.
 pub(in crate::subscriber) const MAX_PREFETCHED_TRACK_COUNT: usize = 24;
 /// What a viewer's track appends in one read.
-const TAIL_BYTES: usize = 256;
+const TAIL_BYTES: usize = 768;
 
 impl InboundTracks {
     /// Starts the loads that need only this struct.
     #[inline]
-    pub fn prefetch_links(&self) {
+    pub fn prefetch_links(&mut self) {
         self.links.iter().for_each(prefetch);
+        self.store.prefetch_appends();
+        prefetch_empty_queue(&mut self.events);
     }
 
     /// Follows the pointers to the tracks one level at a time, so that the misses of each level overlap.

@@ -57,7 +57,7 @@ impl InboundTracks {
         for scope in old_scopes.iter().filter(|scope| !scopes.contains(scope) && !interest.is_empty()) {
             link.send_edit(context, Edit::between(*scope, &interest, &empty), false);
         }
-        (link.scopes, link.has_changed_scopes) = (scopes, true);
+        (link.scopes, link.has_changed_scopes, link.is_listed) = (scopes, true, false);
     }
 
     /// Makes the relay in `slot` send `RATE`, with an empty edit in the class of a share.
