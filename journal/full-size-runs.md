@@ -58,3 +58,9 @@ The median host sent 33 MB/s. The slowest 1% of joins waited 199 ms for their ma
   Its first 4 s still have 13 million path updates, 590,000 claim requests and 746 MB of routing messages.
 - `silent` ended with 11 cases of stale interest between cores and hubs, and `double` with 113.
 - In `double` the hosts were 69% busy, a core relay's thread waited for a core as long as it ran, and the p99 rose to the end.
+
+## Second question
+
+Worker threads, a flush policy for large meshes, slower heartbeats on idle links, two fixes of the opening and the avoidance of slow hosts followed from those runs. None has run on more than 32 cores.
+Do they remove the opening's regression and two thirds of the relay CPU, and which hop do the slowest joins wait at, now that relays time their hops? And can 200 edges carry a million viewers of the cup final, and what limits them?
+The same 250 hosts answer both, since a host carries about one edge of the cup final.
