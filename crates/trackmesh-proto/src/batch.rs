@@ -3,7 +3,7 @@
 use crate::cache::CachedRecord;
 use crate::shared_runs::{MIN_SHARED_RUN_BYTES, SharedRuns};
 use crate::wire::Chunk;
-use crate::wire::{SessionMessage, TrackMessage};
+use crate::wire::{AnnounceRef, SessionMessage, TrackMessage};
 
 /// Writers test [`Batch::has_capacity`] before each message, so the last one may exceed the limit.
 pub(crate) struct Batch<'a> {
@@ -96,6 +96,10 @@ impl<'a> Batch<'a> {
         message.encode(self.bytes);
     }
 
+    pub fn write_announce(&mut self, announce: &AnnounceRef<'_>) {
+        announce.encode_message(self.bytes);
+    }
+
     pub fn write_session_message(&mut self, message: SessionMessage<'_>) {
         message.encode(self.bytes);
     }
@@ -105,7 +109,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Returns the bytes written.
-    #[inline]
+    #[inline(always)]
     pub fn write_chunk(&mut self, chunk: &Chunk<'_>) -> usize {
         let byte_count = chunk.encode(self.bytes);
         self.record_bytes += byte_count;

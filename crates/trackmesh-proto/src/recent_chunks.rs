@@ -48,6 +48,10 @@ pub(crate) struct ChunkId {
     byte_count: u16,
 }
 
+/// A header and its records.
+#[derive(Clone, Copy)]
+pub(crate) struct StoredChunk<'a>(&'a [u8]);
+
 /// Consecutive live records of one track.
 pub(crate) struct RecentChunk<'a> {
     pub alias: Alias,
@@ -127,33 +131,32 @@ impl RecentChunks {
         self.blocks.shrink_to(4 * self.blocks.len());
     }
 
+    /// Starts to load a chunk into the CPU cache. Returns `None` once it has expired.
     #[inline]
-    fn get_bytes(&self, id: ChunkId) -> Option<&[u8]> {
+    pub fn prefetch(&self, id: ChunkId) -> Option<StoredChunk<'_>> {
         let block = self.blocks.get(id.block_number.wrapping_sub(self.first_number) as usize)?;
-        Some(&block.bytes[id.offset.into()..][..id.byte_count.into()])
+        let bytes = &block.bytes[id.offset.into()..][..id.byte_count.into()];
+        prefetch_slice(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
+        Some(StoredChunk(bytes))
     }
+}
 
-    /// Returns `None` once the chunk has expired.
+impl<'a> StoredChunk<'a> {
     #[inline]
-    pub fn get(&self, id: ChunkId) -> Option<RecentChunk<'_>> {
-        let (header, bytes) = self.get_bytes(id)?.split_first_chunk::<HEADER_BYTES>()?;
+    pub fn decode(self) -> RecentChunk<'a> {
+        let (header, bytes) =
+            self.0.split_first_chunk::<HEADER_BYTES>().expect("`push` has written a header");
         let [alias, first_seq, arrival, counts] =
             std::array::from_fn(|index| u64::from_le_bytes(header.as_chunks().0[index]));
         let (record_count, frame_count, payload_bytes) =
             (counts >> 8 & 0xff, counts >> 16 & 0xff, counts >> 24);
-        Some(RecentChunk {
+        RecentChunk {
             alias: Alias(alias),
             first_seq: Seq(first_seq),
             arrival: Timestamp::from_micros(arrival),
             queue_delay: counts as u8,
             run: RecordRun { bytes, record_count, frame_count, payload_bytes },
-        })
-    }
-
-    #[inline]
-    pub fn prefetch(&self, id: ChunkId) {
-        let bytes = self.get_bytes(id).unwrap_or_default();
-        prefetch_slice(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
+        }
     }
 }
 
@@ -172,7 +175,9 @@ mod tests {
             chunks.push(&RecentChunk { alias, first_seq, arrival, queue_delay: 255, run }).unwrap()
         }));
         for (index, id) in (0..).zip(ids) {
-            let Some(RecentChunk { alias, first_seq, arrival, queue_delay, run }) = chunks.get(id) else {
+            let Some(RecentChunk { alias, first_seq, arrival, queue_delay, run }) =
+                chunks.prefetch(id).map(StoredChunk::decode)
+            else {
                 assert!(to_time(index) + MAX_AGE <= to_time(10_000), "chunk {index} has expired early");
                 continue;
             };

@@ -39,7 +39,7 @@ struct RouteOutput<'a, 'b> {
     covering_prefix: Option<(Scope, Prefix)>,
 }
 
-impl RouteOutput<'_, '_> {
+impl<'b> RouteOutput<'_, 'b> {
     fn is_covered(&mut self, interest: &InterestSet, scope: Scope, path: &Path) -> bool {
         self.covering_prefix.as_ref().is_some_and(|key| key.0 == scope && key.1.contains(path))
             || (interest.get(scope).find_covering(path))
@@ -47,12 +47,12 @@ impl RouteOutput<'_, '_> {
                 .is_some()
     }
 
-    /// Writes a `message` about the track with `alias`, after any `UNPARK` that is pending for that track.
-    fn write_message(&mut self, alias: Alias, message: TrackMessage) {
+    /// Returns the batch for a message about the track with `alias`, after any `UNPARK` that is pending for that track.
+    fn prepare_message(&mut self, alias: Alias) -> &mut Batch<'b> {
         if self.unparked.iter().any(|(_, run)| run.alias == alias) {
             self.write_unparks();
         }
-        self.batch.write_message(message);
+        self.batch
     }
 
     fn write_unparks(&mut self) {
@@ -322,14 +322,17 @@ impl Responder {
                 self.cursors[entry].announced_extent =
                     if track.is_ended { AnnouncedExtent::End } else { AnnouncedExtent::Unknown };
                 let mut announce = track.to_announce(context.now, scope, state, next_seq);
-                announce.metadata.first_allowed = self.get_first_allowed(provider.get_store(), id);
+                let first_allowed = self.get_first_allowed(provider.get_store(), id);
+                if first_allowed != announce.metadata.first_allowed {
+                    announce.metadata.to_mut().first_allowed = first_allowed;
+                }
                 if scope.has_records() {
                     announce.group_runs = provider.get_store().list_group_runs(id);
                 }
                 if std::mem::replace(&mut output.last_timing, announce.timing) == announce.timing {
                     announce.timing = None;
                 }
-                output.write_message(track.alias, TrackMessage::Announce(announce));
+                output.prepare_message(track.alias).write_announce(&announce);
                 context.statistics.increment(Counter::RoutesAnnounced);
             }
             if next_seq < track.known_end {
@@ -346,7 +349,9 @@ impl Responder {
         for (scope, availability) in remaining {
             if self.try_withdraw_route(context, provider, entry, scope, availability) {
                 self.write_denial(provider.get_store(), id, scope, output.batch);
-                output.write_message(track.alias, TrackMessage::Withdraw { scope, alias: track.alias });
+                output
+                    .prepare_message(track.alias)
+                    .write_message(TrackMessage::Withdraw { scope, alias: track.alias });
             }
         }
     }

@@ -13,6 +13,7 @@ const WINDOW_SAMPLE_COUNT: usize = 17;
 
 /// All sizes are in bytes of payload, plus one for each frame.
 #[derive(Debug, Default)]
+#[repr(C)]
 pub(super) struct BacklogTrend {
     arrived_size: i64,
     /// `arrived_size` minus the size that was sent, newest first. Only differences have a meaning.

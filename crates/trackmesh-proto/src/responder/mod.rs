@@ -55,9 +55,12 @@ use crate::{CloseReason, EditId, GapReason, Prefix, PrefixSet, Scope, Seq, Times
 /// Holds the resume cursors of about 600,000 tracks.
 const MAX_RELAY_RESUME_BYTES: usize = 64 << 20;
 
+/// A new record of a steady cursor uses only its first two cache lines.
 #[derive(Debug)]
+#[repr(C, align(64))]
 pub(crate) struct Responder {
     slot: Slot,
+    scheduler: Scheduler,
     policy: ResponderPolicy,
     /// In [`crate::wire::Chunk::DELAY_UNIT`] (L6).
     link_delay: u8,
@@ -104,7 +107,6 @@ pub(crate) struct Responder {
     overdue_routes: overdue::OverdueRoutes,
     /// Whether the last batch left nothing unsent.
     is_drained: bool,
-    scheduler: Scheduler,
     fetches: FetchJobs,
     /// Those of the paused cursors. A missing one has expired.
     leases: BTreeMap<TrackId, pauses::Lease>,

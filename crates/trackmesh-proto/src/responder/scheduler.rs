@@ -96,14 +96,20 @@ struct StarvationScan {
 }
 
 /// The cursors that may have records to send. Each is in at most one queue.
+///
+/// A new record of a steady cursor uses only the fields up to the start of `backlog_trend`.
 #[derive(Debug, Default)]
+#[repr(C)]
 pub(super) struct Scheduler {
-    /// One for each class of records.
-    queues: [VecDeque<EntryId>; 3],
     /// The new records of steady cursors, in order of arrival. They belong to [`Class::Live`], and precede its cursors.
     pub chunks: VecDeque<(EntryId, ChunkId)>,
     pub flags: CursorFlags,
+    /// Payload that has arrived since the session last had nothing to send.
+    waiting_bytes: usize,
     ranking: Ranking,
+    pub backlog_trend: BacklogTrend,
+    /// One for each class of records.
+    queues: [VecDeque<EntryId>; 3],
     /// How many cursors at the front of the live queue belong to the current round.
     round_length: usize,
     round_end: Timestamp,
@@ -124,13 +130,10 @@ pub(super) struct Scheduler {
     recovery_tag: u64,
     /// Whether the last cursor was popped in order of `recovery_tag`.
     is_recovery_turn: bool,
-    pub backlog_trend: BacklogTrend,
     /// That of the last cursor popped, if it was ranked.
     popped_rank: Option<Rank>,
     /// For each class: how far it is ahead of its share.
     virtual_times: [u64; 4],
-    /// Payload that has arrived since the session last had nothing to send.
-    waiting_bytes: usize,
 }
 
 /// Returns bytes per second. Until the first sweep, a large track must not count as the smallest.

@@ -125,12 +125,7 @@ impl Responder {
             && cursor.announced_extent == AnnouncedExtent::Unknown
         {
             *wait = RepairWait::Announced;
-            batch.write_message(TrackMessage::Announce(track.to_announce(
-                context.now,
-                scope,
-                state,
-                cursor.next_seq,
-            )));
+            batch.write_announce(&track.to_announce(context.now, scope, state, cursor.next_seq));
         }
     }
 

@@ -5,11 +5,12 @@ use crate::Source;
 use crate::rate::{Rate, RateSource};
 use crate::scope::Share;
 use crate::wire::AgeTiming;
-use crate::wire::Announce;
 use crate::wire::QueryBody;
 use crate::wire::RouteState;
 use crate::wire::SeekTarget;
 use crate::wire::TrackMetadata;
+use crate::wire::{Announce, AnnounceRef};
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -160,9 +161,15 @@ impl Track {
     }
 
     /// Returns the announcement of a route of the track.
-    pub fn to_announce(&self, now: Timestamp, scope: Scope, state: RouteState, next_seq: Seq) -> Announce {
+    pub fn to_announce(
+        &self,
+        now: Timestamp,
+        scope: Scope,
+        state: RouteState,
+        next_seq: Seq,
+    ) -> AnnounceRef<'_> {
         let Self { alias, epoch, is_ended, start_offset, join, known_end: end_seq, .. } = *self;
-        let (path, metadata) = (self.path.clone(), TrackMetadata::clone(&self.metadata));
+        let (path, metadata) = (&self.path, Cow::Borrowed(&*self.metadata));
         let (age, join_age) = (self.get_age(now), self.get_join_age(now));
         Announce {
             scope,

@@ -1,8 +1,10 @@
 //! `ANNOUNCE`: a route's state, and the facts of its track.
 
+use std::borrow::{Borrow, Cow};
 use std::time::Duration;
 
 use super::group_runs::{GroupRun, decode_group_runs, encode_group_runs};
+use super::message::MessageType;
 use super::parameters::write_parameter;
 use super::{JoinPoint, Parameters, Reader, WireError, Writer};
 use crate::limits::{MAX_PARAMETER_BYTES, MAX_SEQ};
@@ -21,10 +23,10 @@ const MAX_JOIN_POINT_BYTES: usize = 16;
 
 /// Activates a route (D3), changes the state of an active one, or says that its track has ended (S3).
 #[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Announce {
+pub struct Announce<P = Path, M = TrackMetadata> {
     pub scope: Scope,
     pub alias: Alias,
-    pub path: Path,
+    pub path: P,
     pub epoch: Epoch,
     pub state: RouteState,
     pub is_ended: bool,
@@ -40,10 +42,13 @@ pub struct Announce {
     pub next_seq: Seq,
     /// Every record below this exists.
     pub end_seq: Seq,
-    pub metadata: TrackMetadata,
+    pub metadata: M,
     /// The group starts of an ended track, newest first. Those beyond half of [`MAX_PARAMETER_BYTES`] are not sent.
     pub group_runs: Box<[GroupRun]>,
 }
+
+/// Borrows from a track, whose reference counts several threads would otherwise write to.
+pub(crate) type AnnounceRef<'a> = Announce<&'a Path, Cow<'a, TrackMetadata>>;
 
 /// When and how accurately `age` and `join_age` were measured (L6).
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -135,6 +140,15 @@ impl Announce {
     pub(crate) fn get_max_error_ms(&self) -> u16 {
         self.timing.map_or(0, |timing| timing.max_error_ms)
     }
+}
+
+impl<P: Borrow<Path>, M: Borrow<TrackMetadata>> Announce<P, M> {
+    pub(crate) fn encode_message(&self, output: &mut Vec<u8>) {
+        output.write_framed(|body| {
+            self.encode(body);
+            MessageType::Announce as u8
+        });
+    }
 
     pub(super) fn encode(&self, body: &mut Vec<u8>) {
         let TrackMetadata {
@@ -145,10 +159,10 @@ impl Announce {
             is_continuous,
             first_allowed,
             ref parameters,
-        } = self.metadata;
+        } = *self.metadata.borrow();
         body.write_u64(self.scope.0);
         body.write_varint(self.alias.0);
-        body.write_text(self.path.as_str());
+        body.write_text(self.path.borrow().as_str());
         body.write_u64(self.epoch.0);
         body.extend([
             self.state as u8,
@@ -182,7 +196,9 @@ impl Announce {
         }
         parameters.encode(body);
     }
+}
 
+impl Announce {
     pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let (scope, alias) = (reader.read_scope()?, Alias(reader.read_bounded("alias", MAX_SEQ - 1)?));
         let (path, epoch, state) =

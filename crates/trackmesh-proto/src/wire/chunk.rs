@@ -10,6 +10,8 @@ use crate::{Alias, Seq};
 pub(super) const CHUNK_FLAG: u8 = 0x80;
 const FIRST_SEQ_FLAG: u8 = 0x40;
 const QUEUE_DELAY_FLAG: u8 = 0x20;
+/// A smaller alias takes at most five bytes.
+const SHORT_ALIAS_LIMIT: u64 = 1 << 35;
 
 /// Consecutive records of one track.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -73,9 +75,37 @@ impl<'a> Chunk<'a> {
     }
 
     /// Returns the bytes written.
-    #[inline]
+    #[inline(always)]
     pub fn encode(&self, output: &mut Vec<u8>) -> usize {
         debug_assert!((1..=Self::MAX_RECORD_COUNT).contains(&self.record_count));
+        let start = output.len();
+        if self.first_seq.is_none() && self.alias.0 < SHORT_ALIAS_LIMIT {
+            let (header, header_length) = self.encode_short_header();
+            output.extend_from_slice(&header.to_le_bytes());
+            output.truncate(start + header_length);
+        } else {
+            self.encode_header(output);
+        }
+        output.extend_from_slice(self.bytes);
+        output.len() - start
+    }
+
+    /// Returns the bytes of [`Self::encode_header`] as a little-endian integer, and their number. It has no branch,
+    /// because consecutive chunks have aliases of unpredictable lengths.
+    #[inline]
+    fn encode_short_header(&self) -> (u64, usize) {
+        let (alias, has_delay) = (self.alias.0, self.queue_delay > 0);
+        let digits = (0..5).fold(0, |digits, index| digits | (alias << index) & (0x7f << (8 * index)));
+        let continued_count = (digits | 1).ilog2() / 8;
+        let varint = digits | (0x80_8080_8080 & ((1 << (8 * continued_count)) - 1));
+        let flags = CHUNK_FLAG | (QUEUE_DELAY_FLAG * u8::from(has_delay)) | (self.record_count - 1);
+        let header =
+            u64::from(flags) | varint << 8 | u64::from(self.queue_delay) << (16 + 8 * continued_count);
+        (header, 2 + continued_count as usize + usize::from(has_delay))
+    }
+
+    #[cold]
+    fn encode_header(&self, output: &mut Vec<u8>) {
         let start = output.len();
         output.push(CHUNK_FLAG | (self.record_count - 1));
         output.write_varint(self.alias.0);
@@ -87,8 +117,6 @@ impl<'a> Chunk<'a> {
             output[start] |= QUEUE_DELAY_FLAG;
             output.push(self.queue_delay);
         }
-        output.extend_from_slice(self.bytes);
-        output.len() - start
     }
 
     #[inline]
@@ -121,5 +149,22 @@ impl<'a> Chunk<'a> {
             }
         }
         Ok(Self { alias, first_seq, queue_delay, record_count, bytes: reader.read_bytes(byte_count)? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_header_equals_the_general_one() {
+        let aliases = (0..40).flat_map(|bit| [(1 << bit) - 1, 1 << bit, 0x5a_5a5a_5a5a >> bit]);
+        for (alias, queue_delay) in aliases.flat_map(|alias| [0, 1, 255].map(|delay| (Alias(alias), delay))) {
+            let (chunk, mut actual, mut expected) =
+                (Chunk { queue_delay, ..Chunk::new(alias, 32, &[]) }, vec![7], vec![7]);
+            chunk.encode(&mut actual);
+            chunk.encode_header(&mut expected);
+            assert_eq!(actual, expected, "{chunk:?}");
+        }
     }
 }

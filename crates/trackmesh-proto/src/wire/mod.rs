@@ -12,6 +12,7 @@ mod parameters;
 mod query;
 mod record;
 
+pub(crate) use announce::AnnounceRef;
 pub use announce::{AgeTiming, Announce, Predecessor, RouteState, TrackMetadata};
 pub use chunk::Chunk;
 pub(crate) use chunk::RecordTotals;
