@@ -4,8 +4,10 @@
 use super::{Engine, Role};
 use crate::batch::Batch;
 use crate::budget::WorkBudget;
+use crate::cache::prefetch;
 use crate::handoff::InputOwner;
 use crate::responder::Responder;
+use crate::session::Session;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::Hello;
@@ -32,7 +34,13 @@ impl<R: Role> Engine<R> {
     pub fn poll_output(&mut self, now: Timestamp, id: SessionId, batch: &mut Batch<'_>) -> OutputStatus {
         self.advance_clock(now);
         let (slot, sessions) = (Slot::from(id), &mut self.node.sessions);
-        let session = sessions.get_local_mut(slot).filter(|session| session.id == id);
+        let session = sessions.get_local_mut(slot);
+        // A flush touches most lines of both, which are cold among thousands of sessions and would miss in sequence.
+        if let Some(session) = &session {
+            prefetch::<Session>(session);
+            self.role.get_responder(slot).inspect(|responder| prefetch(*responder));
+        }
+        let session = session.filter(|session| session.id == id);
         if session.is_none_or(|session| session.handoff.input_owner == InputOwner::Nobody) {
             return OutputStatus::Idle;
         }

@@ -1,13 +1,13 @@
 //! The order of a relay's output to one session, after the markers.
 
 use super::role::Relay;
-use crate::SessionId;
 use crate::batch::Batch;
 use crate::limits::MAX_BATCH_BYTES;
 use crate::node::Node;
 use crate::responder::RouteChanges;
 use crate::slot::Slot;
 use crate::wire::SessionMessage;
+use crate::{PeerKind, SessionId};
 
 /// The rest of a worker's staged output is kept for `ROUTING`, which blocks route changes while it waits.
 const MAX_STAGED_REQUEST_BYTES: usize = MAX_BATCH_BYTES / 2;
@@ -39,8 +39,12 @@ impl Relay {
             true => usize::MAX,
             false => MAX_STAGED_REQUEST_BYTES.saturating_sub(session.handoff.staged_output.len()),
         };
+        let is_subscriber = session.peer.as_ref().is_some_and(|peer| peer.kind == PeerKind::Subscriber);
         batch.with_limit(max_bytes, |batch| {
             session.shares.control.limit_output(batch, has_records, |batch| {
+                if is_subscriber {
+                    return self.forwarder.get_responder_mut(slot).write_cancellations(context, batch);
+                }
                 self.forwarder.write_edits(context, slot, batch);
                 self.forwarder.write_fetches(context, slot, batch);
             })
