@@ -117,6 +117,10 @@ impl PrefixSet {
 
     /// Like [`Self::insert`], but rebuilds the set if that is less work. Returns the old set if it does.
     pub(crate) fn insert_or_rebuild(&mut self, prefix: Prefix) -> Option<Self> {
+        if !self.overlaps(&prefix) {
+            self.0.insert(prefix);
+            return None;
+        }
         let is_mostly_nested = self.len() > MIN_REBUILD_LENGTH
             && self.iter_range(&prefix.to_range()).nth(self.len() / 2).is_some();
         let others = is_mostly_nested.then(|| {

@@ -19,7 +19,11 @@ pub(super) struct Demand {
 /// For each prefix, nested ones included: how many neighbours want it, plus one if any client does,
 /// and the `addition_count` at which it entered the demand.
 #[derive(Debug, Default)]
-pub(super) struct OriginDemand(BTreeMap<Prefix, (SharedCount, u32)>);
+pub(super) struct OriginDemand {
+    counts: BTreeMap<Prefix, (SharedCount, u32)>,
+    /// A bit for each number of segments that a prefix has had. An ancestor of another depth needs no search.
+    depths: u64,
+}
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Change {
@@ -72,19 +76,20 @@ impl Demand {
     pub fn sort_by_age(&self, scope: Scope, prefixes: &mut [Prefix]) {
         prefixes.sort_by_cached_key(|prefix| {
             std::cmp::Reverse(
-                self.get(scope).0.get(prefix).map(|entry| self.addition_count.wrapping_sub(entry.1)),
+                self.get(scope).counts.get(prefix).map(|entry| self.addition_count.wrapping_sub(entry.1)),
             )
         });
     }
 
     /// Like [`Self::apply_change`], unless `prefix` would enter or leave the demand. Returns whether it has applied it.
     pub fn try_count_change(&self, scope: Scope, prefix: &Prefix, change: Change) -> bool {
-        self.get(scope).0.get(prefix).is_some_and(|(count, _)| count.try_apply_change(change))
+        self.get(scope).counts.get(prefix).is_some_and(|(count, _)| count.try_apply_change(change))
     }
 
     /// Changes the count of `prefix`. Returns whether it has entered or left the demand.
     pub fn apply_change(&mut self, scope: Scope, prefix: &Prefix, change: Change) -> bool {
-        let counts = &mut self.by_scope.entry(scope).or_default().0;
+        let OriginDemand { counts, depths } = self.by_scope.entry(scope).or_default();
+        *depths |= 1 << (prefix.ancestor_keys().count() - 1);
         let old_length = counts.len();
         match (counts.entry(prefix.clone()), change) {
             (entry, Change::Add) => {
@@ -105,26 +110,31 @@ impl Demand {
 }
 
 impl OriginDemand {
-    pub const EMPTY: &Self = &Self(BTreeMap::new());
+    pub const EMPTY: &Self = &Self { counts: BTreeMap::new(), depths: 0 };
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.counts.len()
     }
 
     /// Returns the shortest prefix that covers `path`.
     pub fn find_outermost(&self, path: &Path) -> Option<&Prefix> {
-        path.ancestor_keys().find_map(|key| Some(self.0.get_key_value(key)?.0))
+        let mut keys = path.ancestor_keys().enumerate().filter(|(depth, _)| self.depths >> depth & 1 != 0);
+        keys.find_map(|(_, key)| Some(self.counts.get_key_value(key)?.0))
     }
 
     pub fn find_common_ancestor(&self) -> Option<Prefix> {
-        Some(self.0.first_key_value()?.0.find_common_ancestor(self.0.last_key_value()?.0))
+        Some(self.counts.first_key_value()?.0.find_common_ancestor(self.counts.last_key_value()?.0))
     }
 
     pub fn has_within(&self, prefix: &Prefix) -> bool {
-        self.0.range::<Path, _>(prefix..).next().is_some_and(|entry| prefix.contains(entry.0))
+        self.counts.range::<Path, _>(prefix..).next().is_some_and(|entry| prefix.contains(entry.0))
     }
 
     pub fn iter_range(&self, paths: &Range<Path>) -> impl Iterator<Item = &Prefix> + use<'_> {
-        self.0.range::<Path, _>(&paths.start..&paths.end).map(|(prefix, _)| prefix)
+        let end = paths.end.clone();
+        self.counts
+            .range::<Path, _>(&paths.start..)
+            .map(|(prefix, _)| prefix)
+            .take_while(move |prefix| **prefix < end)
     }
 }

@@ -128,6 +128,9 @@ impl SessionInterest {
         while context.budget.has_capacity() && self.changed_prefixes.first().is_some_and(|key| key.0 == scope)
         {
             let key = self.changed_prefixes.pop_first().expect("the set has a first key");
+            if self.try_edit_one_prefix(context, demand.get(scope), &key, &mut edit) {
+                continue;
+            }
             let paths = key.1.to_range();
             let mut prefixes =
                 demand.get(scope).iter_range(&paths).chain(self.requested.get(scope).iter_range(&paths));
@@ -143,6 +146,34 @@ impl SessionInterest {
             edit = diff.edit;
         }
         Some(edit)
+    }
+
+    /// Adds or removes a prefix that replaces no other, in a third of the searches of a [`Diff`]. Returns whether it did.
+    fn try_edit_one_prefix(
+        &mut self,
+        context: &mut Context,
+        demand: &OriginDemand,
+        key @ (scope, prefix): &(Scope, Prefix),
+        edit: &mut Edit,
+    ) -> bool {
+        if self.modes.get(scope) != Some(&Mode::Current) || self.is_locked(key) {
+            return false;
+        }
+        let (prefixes, is_changed) = match demand.find_outermost(prefix) {
+            Some(outermost) if outermost == prefix => (
+                &mut edit.add,
+                self.requested.update(*scope, |requested| requested.add_member(prefix).is_ok()),
+            ),
+            None if !demand.has_within(prefix) => {
+                (&mut edit.remove, self.requested.update(*scope, |requested| requested.remove(prefix)))
+            }
+            _ => return false,
+        };
+        if is_changed {
+            prefixes.push(prefix.clone());
+            context.budget.spend(Work::Visit, 4);
+        }
+        is_changed
     }
 
     /// Builds the next edit of a large change, until the work budget is spent. It may be empty.
