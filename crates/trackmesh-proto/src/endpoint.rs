@@ -48,6 +48,11 @@ pub trait Endpoint {
     /// Processes every timer whose deadline is at or before `now`.
     fn handle_timeout(&mut self, now: Timestamp);
 
+    /// Like [`Self::handle_timeout`], which does more sliced work the later it is. Here a delay counts only up to `max_delay`.
+    fn handle_bounded_timeout(&mut self, now: Timestamp, _max_delay: std::time::Duration) {
+        self.handle_timeout(now);
+    }
+
     /// Returns a session whose output is due. It is not returned again until `poll_output` has
     /// reported [`OutputStatus::Idle`] for it.
     fn poll_writable(&mut self, now: Timestamp) -> Option<SessionId>;

@@ -110,12 +110,13 @@ impl<R: Role> Engine<R> {
         self.update(now, |_, node| node.pending_closes.push((session, reason)));
     }
 
-    pub fn handle_timeout(&mut self, now: Timestamp) {
+    /// Each queue's budget grows by its delay, up to `max_delay`.
+    pub fn handle_timeout(&mut self, now: Timestamp, max_delay: std::time::Duration) {
         self.advance_clock(now);
         for queue in TimerQueue::ALL {
             let context = &mut self.node.context;
             context.budget = WorkBudget::with_delay(
-                context.now.duration_since(context.timer_table.get_next_deadline(queue)),
+                context.now.duration_since(context.timer_table.get_next_deadline(queue)).min(max_delay),
             );
             while self.node.context.budget.has_capacity()
                 && let Some(timer) = self.node.context.timer_table.pop_expired(queue, self.node.context.now)
@@ -221,7 +222,11 @@ macro_rules! implement_endpoint {
                 }
 
                 fn handle_timeout(&mut self, now: Timestamp) {
-                    self.0.handle_timeout(now);
+                    self.0.handle_timeout(now, std::time::Duration::MAX);
+                }
+
+                fn handle_bounded_timeout(&mut self, now: Timestamp, max_delay: std::time::Duration) {
+                    self.0.handle_timeout(now, max_delay);
                 }
 
                 fn poll_writable(&mut self, now: Timestamp) -> Option<SessionId> {

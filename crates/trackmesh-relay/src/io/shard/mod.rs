@@ -9,6 +9,7 @@
 mod moves;
 mod round;
 mod sockets;
+mod timer_pacer;
 
 use std::collections::VecDeque;
 use std::io;
@@ -27,6 +28,7 @@ use trackmesh_transport::Connection;
 pub(super) use self::moves::{MoveOrder, Selection};
 pub(super) use self::round::MAX_BARRIER_AGE;
 use self::round::Phase;
+use self::timer_pacer::TimerPacer;
 use super::ClosedSession;
 use super::lock::DurationCounter;
 use super::message_batch::MessageBatch;
@@ -157,6 +159,7 @@ pub(super) struct Shard {
     free_output: Vec<MessageBatch<SessionId>>,
     paused_sessions: VecDeque<SessionId>,
     phase: Phase,
+    timer_pacer: TimerPacer,
     /// The time and the batches that the current phase has taken.
     phase_duration: Duration,
     phase_batch_count: usize,
@@ -205,6 +208,7 @@ impl Shard {
             free_output: Vec::new(),
             paused_sessions,
             phase: Phase::Read,
+            timer_pacer: TimerPacer::default(),
             phase_duration: Duration::ZERO,
             phase_batch_count: 0,
             output_duration: Duration::ZERO,

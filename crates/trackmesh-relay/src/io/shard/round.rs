@@ -57,8 +57,7 @@ impl Shard {
                         && now < self.barrier_passed_at + MAX_BARRIER_AGE
                         && endpoint.poll_timeout() <= now
                     {
-                        endpoint.handle_timeout(now);
-                        now = read_clock();
+                        now = self.timer_pacer.run_timers(now, endpoint);
                     }
                     self.start_phase(Phase::Output);
                 }
