@@ -7,8 +7,6 @@
   Before that, 26 of 108 cases with an end failed: 8 with a silent loss, and 18 in which the backup started up to 7 s after the main source's end.
 - **Cost:** The switch from such an epoch waits up to 5 s for the probe, and then for the records that it shows.
 - **What remains:** A track whose frames keep arriving less than 1.5 s apart is never overdue. Of 960 cases, 76 crashes and 2 ends still lose frames silently. In 2 further crashes, the epoch starts again and ends as `lost` a second time, with no interruption between; that was not examined.
-  With `SIM_WORKERS=2`, case 0 of `late_epochs::tail_that_precedes_the_switch_arrives_when_its_publisher_returns` skips a tail of 15 frames with no notice. Its end record waits on the cut uplink for 2.4 s.
-  By reading, that end is dated too late to precede the switch, as in [221](bug-221-ended-tail-yields.md). Why that depends on the relays' threads was not found.
 - **Next step:** The origin knows the wait, as `publisher_delay`. It could send that in a chunk's header, apart from `queue_delay`, which steers load, and so replace `detect_backlog` and `discount_publisher_lag`.
   Estimating it from the track's mean rate was not built: a track that slows down would get false `lost` notices, and a slower failover.
 - **Test:** `lagging_switches::switch_from_an_overdue_source_behind_a_full_uplink_loses_nothing_silently`. `switch_from_a_lagging_source_behind_a_full_uplink_loses_nothing_silently` is expected to fail.

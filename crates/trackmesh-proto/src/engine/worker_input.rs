@@ -8,7 +8,7 @@ use crate::session::DeferredInput;
 use crate::slot::Slot;
 use crate::store::{InboundChunk, PREFETCH_LENGTH};
 use crate::timer::Timer;
-use crate::wire::{Message, Reader, SessionMessage};
+use crate::wire::{Message, Reader};
 
 /// What a worker has done with a message.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -43,11 +43,7 @@ impl<R: Role> Engine<R> {
             return Selection::Accepted;
         }
         let session = &self.node.sessions[slot];
-        // The delay that a `CLOCK` shows applies to the chunks that follow it.
-        let is_clock = matches!(message, Message::Session(SessionMessage::Clock { .. }));
-        if (is_clock || session.handoff.deferred_input.is_none())
-            && self.role.accepts_message(session, message)
-        {
+        if session.handoff.deferred_input.is_none() && self.role.accepts_message(session, message) {
             Selection::Accepted
         } else if self.append_worker_chunks(slot, bytes) > 0 || self.try_defer_message(slot, message, bytes) {
             Selection::Consumed

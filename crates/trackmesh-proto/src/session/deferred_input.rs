@@ -49,6 +49,8 @@ impl DeferredInput {
         match message {
             _ if self.messages.len() >= MAX_DEFERRED_BYTES => return false,
             Message::Session(Session::Hello(_) | Session::Close(_) | Session::Token(_)) => return false,
+            // The delay that it shows applies to the chunks that follow it, and to none before it (L6).
+            Message::Session(Session::Clock { .. }) => return false,
             Message::Chunk(chunk) => self.block_alias(chunk.alias),
             Message::Track(Track::Announce(announce)) => self.block_alias(announce.alias),
             Message::Track(

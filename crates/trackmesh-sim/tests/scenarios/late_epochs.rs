@@ -181,6 +181,17 @@ fn tail_that_precedes_the_switch_arrives_when_its_publisher_returns() {
     });
 }
 
+/// A worker defers the end record, whose age depends on the link's delay before the next `CLOCK`.
+#[test]
+fn tail_that_precedes_the_switch_arrives_through_workers() {
+    run_cases(iproduct!(1..=4, BREAKS), |simulation, &(worker_count, kind)| {
+        simulation
+            .world
+            .set_worker_config(trackmesh_sim::WorkerConfig { worker_count, ..Default::default() });
+        check_tail(simulation, kind, millis(1_500), false)
+    });
+}
+
 #[test]
 fn tail_that_precedes_the_switch_arrives_after_the_end_of_the_backup() {
     run_cases(iproduct!(BREAKS, [1_500, 4_000, 7_000].map(millis)), |simulation, &(kind, duration)| {
