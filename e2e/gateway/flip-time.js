@@ -1,14 +1,14 @@
 // Benchmark: click-to-picture time of the stock web player across two regions, and what each way costs the link between them.
-// BASELINE_GATEWAY names another `trackmesh-gateway` to compare.
+// BASELINE_GATEWAY names another `trackmesh-gateway` to compare. The player settles on 360p, so STREAMS="-map 0:v:0 -map 0:a" offers only 720p.
 
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { spawnProcess } from "../harness.js";
 import { startLink } from "./link.js";
 import { FILE_ORIGIN_FLAG, spawnMoqRelay } from "./mesh.js";
 import { CAMERA_COLOURS, openPlayer, selectCamera } from "./player.js";
 import { REGION_ROUND_TRIP_MS, VIEWER_ROUND_TRIP_MS, encodeLadder, startCamera, startRegions } from "./regions.js";
-import { spawnProcess } from "../harness.js";
 
 const CLICK_COUNT = Number(process.env.CLICK_COUNT ?? 20);
 /** A gateway has released the previous camera by then, so each flip is cold. */
@@ -43,7 +43,7 @@ for (let round = 1; round <= Number(process.env.ROUND_COUNT ?? 3); round++) {
   for (const [name, startSystem] of Object.entries(systems)) {
     test(`${name}, round ${round}`, async (test) => {
       const { ingestUrl, viewerUrl, trunk } = await startSystem(test);
-      recordings.forEach((recording, index) => startCamera(test, ingestUrl, index, recording));
+      recordings.forEach((recording, index) => startCamera(test, ingestUrl, index, recording, process.env.STREAMS));
       await sleep(3000);
       const page = await openPlayer(test, viewerUrl, "WebTransport");
       await selectCamera(page, 0);

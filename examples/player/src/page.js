@@ -67,7 +67,7 @@ function showRenditions({ main, fixedRendition }) {
 function describeProblem({ main, camera, cameras, transport, prefix, connectionProblem, isPaused }) {
   if (isPaused) return;
   if (!transport) return connectionProblem ?? "Connecting.";
-  if (!cameras.includes(camera)) return camera ? `Waiting for ${camera}.` : `Waiting for a broadcast below /${prefix}.`;
+  if (!main && !cameras.includes(camera)) return camera ? `Waiting for ${camera}.` : `Waiting for a broadcast below /${prefix}.`;
   if (main?.catalog.renditions && main.renditions.length === 0) return "This broadcast has no video that the browser can decode.";
   if (main?.video.error) return `The video does not decode: ${main.video.error.message}`;
 }

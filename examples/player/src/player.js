@@ -96,9 +96,11 @@ export class Player {
   /** Must be called for each frame of the display. It applies `fixedRendition` and `audioContext`. */
   advance() {
     this.camera ??= this.cameras[0];
-    if (this.main?.catalog.hasFailed) this.#handleEnd();
+    if (this.main?.catalog.hasFailed && !this.main.video.rendition) this.#handleEnd();
     const canStart = performance.now() >= this.#retryTime;
-    if (this.main && (this.main.camera !== this.camera || !this.cameras.includes(this.camera))) this.#closeMain();
+    // A replay outlasts the retraction of its broadcast, until its tracks end.
+    const isRetracted = !this.cameras.includes(this.camera) && !(this.rewindMs > 0 && this.main?.video.rendition);
+    if (this.main && (this.main.camera !== this.camera || isRetracted)) this.#closeMain();
     if (!this.main && canStart && this.cameras.includes(this.camera)) {
       const onEnd = (error) => this.#handleEnd(error);
       this.main = this.#createView(this.camera, { canvas: this.canvas, adaptation: this.#adaptation, resumeTimestamp: this.#resumeTimestamp, onEnd });

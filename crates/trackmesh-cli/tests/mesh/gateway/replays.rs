@@ -1,5 +1,8 @@
 //! Sessions with `?rewind=`.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use moq_tokio::moq_net::{Timestamp, group, track};
@@ -12,8 +15,9 @@ const GROUP_DURATION: Duration = Duration::from_millis(100);
 const REWIND: Duration = Duration::from_secs(2);
 
 /// Writes group `n`, whose one frame is `n`, at `n` times [`GROUP_DURATION`] after `start_time`.
-async fn write_groups(camera: Camera, start_time: Instant) {
-    for sequence in 0.. {
+/// It ends the broadcast after `group_count` groups.
+async fn write_groups(camera: Camera, start_time: Instant, group_count: &AtomicU64) {
+    for sequence in (0..).take_while(|sequence| *sequence < group_count.load(Relaxed)) {
         let time = GROUP_DURATION * sequence as u32;
         tokio::time::sleep_until((start_time + time).into()).await;
         let timestamp =
@@ -22,6 +26,9 @@ async fn write_groups(camera: Camera, start_time: Instant) {
         group.write_frame(timestamp.unwrap(), sequence.to_string()).unwrap();
         group.finish().unwrap();
     }
+    camera.video.finish().unwrap();
+    camera.catalog.finish().unwrap();
+    camera.broadcast.close();
 }
 
 async fn read_sequence(track: &mut track::Subscriber) -> u64 {
@@ -31,13 +38,14 @@ async fn read_sequence(track: &mut track::Subscriber) -> u64 {
 }
 
 /// Returns the gateways of a camera `cam` that has run for twice [`REWIND`], the task that writes it, and its start.
-async fn start_camera(relay: &Relay, egress_flags: &[&str]) -> ([Gateway; 2], JoinSet<()>, Instant) {
-    let (ingest, egress) = (Gateway::start(relay, &[]), Gateway::start(relay, egress_flags));
+async fn start_camera(relay: &Relay, group_count: Arc<AtomicU64>) -> ([Gateway; 2], JoinSet<()>, Instant) {
+    let (ingest, egress) = (Gateway::start(relay, &[]), Gateway::start(relay, &[]));
     let (encoder, local_viewer) = (ingest.connect_client(), ingest.connect_client());
     let (camera, start_time) = (encoder.publish_camera("cam"), Instant::now());
     let task = JoinSet::from_iter([async move {
         let _encoder = encoder;
-        write_groups(camera, start_time).await
+        write_groups(camera, start_time, &group_count).await;
+        std::future::pending().await
     }]);
     let mut track = local_viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
     let first_sequence = read_sequence(&mut track).await;
@@ -48,7 +56,7 @@ async fn start_camera(relay: &Relay, egress_flags: &[&str]) -> ([Gateway; 2], Jo
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn sends_past_groups_without_a_gap_and_never_before_their_time() {
     let relay = Relay::start("r0", &[]);
-    let ([_ingest, egress], _task, start_time) = start_camera(&relay, &[]).await;
+    let ([_ingest, egress], _task, start_time) = start_camera(&relay, Arc::new(u64::MAX.into())).await;
 
     let versions = [("http", "moq-lite-05"), ("ws", "moq-lite-06"), ("http", "moq-transport-22")];
     let viewers = versions
@@ -76,7 +84,7 @@ async fn sends_past_groups_without_a_gap_and_never_before_their_time() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn refuses_a_track_beyond_the_cache_or_without_timestamps_and_keeps_the_session() {
     let relay = Relay::start("r0", &[]);
-    let ([_ingest, egress], _task, _) = start_camera(&relay, &[]).await;
+    let ([_ingest, egress], _task, _) = start_camera(&relay, Arc::new(u64::MAX.into())).await;
     let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
     let frame =
         r#"{"type":"frame","track":"/native/video","group_start":true,"continuous":true,"payload":"a2V5"}"#;
@@ -94,4 +102,25 @@ async fn refuses_a_track_beyond_the_cache_or_without_timestamps_and_keeps_the_se
     super::clients::expect_group(&mut viewer.subscribe_track("native", "score").await.unwrap(), 0, "1-0")
         .await;
     egress.connect_url("http", "/?rewind=60").assert_closed("App(11)").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn continues_to_the_end_of_a_broadcast_that_has_finished() {
+    let (relay, group_count) = (Relay::start("r0", &[]), Arc::new(AtomicU64::new(u64::MAX)));
+    let ([_ingest, egress], _task, start_time) = start_camera(&relay, group_count.clone()).await;
+    let viewer = egress.connect_url("http", "/?rewind=3s");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let first_sequence = read_sequence(&mut track).await;
+
+    let end_sequence = (start_time.elapsed().as_millis() / GROUP_DURATION.as_millis()) as u64 + 3;
+    group_count.store(end_sequence, Relaxed);
+
+    let mut sequences = Vec::new();
+    while let Some(group) = await_with_timeout("a group", track.recv_group()).await.unwrap() {
+        sequences.push(group.sequence);
+    }
+    assert!(
+        (first_sequence + 1..end_sequence).all(|sequence| sequences.contains(&sequence)),
+        "{sequences:?}, end {end_sequence}"
+    );
 }
