@@ -91,6 +91,8 @@ pub(super) fn write_phase_tables(formatter: &mut fmt::Formatter<'_>, report: &Re
             build_column("busy %", |host| format!("{:.0}", host.busy_percent)),
             build_column("stolen %", |host| format!("{:.0}", host.stolen_percent)),
             build_column("waiting %", |host| format!("{:.0}", host.wait_percent)),
+            build_column("schedule lag", |host| format!("{:.0}", host.max_schedule_lag_ms)),
+            build_column("violations", |host| host.violation_count.to_string()),
             build_column("fault", |host| if host.has_fault { "yes" } else { "no" }.into()),
         ];
         write_table(formatter, &columns)?;

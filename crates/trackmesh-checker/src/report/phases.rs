@@ -115,6 +115,9 @@ pub struct SlowHost {
     pub busy_percent: f64,
     pub stolen_percent: f64,
     pub wait_percent: f64,
+    /// Over the whole trace: how late its clients ran at worst, and the violations that it has found before the merge.
+    pub max_schedule_lag_ms: f64,
+    pub violation_count: u64,
     /// Whether the trace has a fault of one of its relays.
     pub has_fault: bool,
 }
@@ -316,6 +319,8 @@ pub(super) fn list_slowest_hosts(oracle: &Oracle, partial: &PartialReport) -> Ve
             busy_percent: totals.to_core_percent(totals.load.busy_time),
             stolen_percent: totals.to_core_percent(totals.load.stolen_time),
             wait_percent: totals.compute_wait_percent(),
+            max_schedule_lag_ms: to_milliseconds(usage.max_schedule_lag),
+            violation_count: usage.violation_count,
             has_fault: processes.filter_map(|process| process.relay).any(has_fault),
         })
     }));

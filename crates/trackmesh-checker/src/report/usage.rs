@@ -54,6 +54,9 @@ pub(crate) struct HostUsage {
     /// The longest black-screen time and delivery time of each second, among the host's subscribers.
     pub slowest_times: BTreeMap<i64, [Micros; 2]>,
     pub subscriber_count: usize,
+    /// Those that the host has found by itself, which excuses may yet remove.
+    pub violation_count: u64,
+    pub max_schedule_lag: Micros,
 }
 
 impl HostUsage {
@@ -68,6 +71,8 @@ impl HostUsage {
             *times = [0, 1].map(|index| times[index].max(other_times[index]));
         }
         self.subscriber_count += other.subscriber_count;
+        self.violation_count += other.violation_count;
+        self.max_schedule_lag = self.max_schedule_lag.max(other.max_schedule_lag);
     }
 }
 
@@ -87,10 +92,13 @@ impl PartialReport {
         let slowest_times =
             self.seconds.iter().map(|(second, totals)| (*second as i64, totals.get_slowest_times()));
         let (slowest_times, subscriber_count) = (slowest_times.collect(), self.checked_subscribers.len());
+        let (violation_count, max_schedule_lag) = (self.count_violations(), self.schedule_lags.get_max());
         self.host_usages.entry(host).or_default().merge(HostUsage {
             seconds,
             slowest_times,
             subscriber_count,
+            violation_count,
+            max_schedule_lag,
         });
     }
 

@@ -31,6 +31,7 @@ fn build_report() -> Report {
             vec![ProcessLoad { relay: Some(1), run_time, wait_time, thread_run_time, thread_wait_time }];
         let seconds = (-2..END_MS as i64 / 1000)
             .map(|second| (second, HostSecond { load, processes: processes.clone() }));
+        host_report.record_schedule_lag(host as u64 * MILLISECOND);
         host_report.record_host_usage(host, seconds.collect());
         let text = serde_json::to_string(&std::mem::take(&mut host_report)).unwrap();
         merged.merge(serde_json::from_str(&text).unwrap());
@@ -68,6 +69,7 @@ fn spreads_resources_over_hosts_and_sums_them_by_role() {
         (slowest.host, slowest.second, slowest.stolen_percent, slowest.has_fault),
         (9, 10, 9.0, false)
     );
+    assert_eq!(slowest.max_schedule_lag_ms, 9.0);
     assert!(report.to_string().contains("4/8/9"), "{report}");
 }
 
