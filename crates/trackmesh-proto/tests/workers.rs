@@ -176,10 +176,12 @@ fn edit_between_prefixes_of_other_sessions_needs_no_section() {
 fn chunk_overtakes_only_the_deferred_messages_of_other_tracks() {
     let mut relay = TestRelay::start();
     let subscriber = relay.add_subscriber("/");
+    let mut clock = Vec::new();
+    SessionMessage::Clock { time_ms: 0, delay: 0 }.encode(&mut clock);
 
     relay.handle_input(
         relay.publisher,
-        &[encode_announce(0, 1..2), encode_group(0, 1), encode_group(1, 1)].concat(),
+        &[encode_announce(0, 1..2), clock, encode_group(0, 1), encode_group(1, 1)].concat(),
     );
 
     assert_eq!(relay.read_output(subscriber).record_count, 0, "a record is sent only after its commit");

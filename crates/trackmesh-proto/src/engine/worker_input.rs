@@ -8,7 +8,7 @@ use crate::session::DeferredInput;
 use crate::slot::Slot;
 use crate::store::{InboundChunk, PREFETCH_LENGTH};
 use crate::timer::Timer;
-use crate::wire::{Message, Reader};
+use crate::wire::{Message, Reader, SessionMessage};
 
 /// What a worker has done with a message.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -43,7 +43,15 @@ impl<R: Role> Engine<R> {
             return Selection::Accepted;
         }
         let session = &self.node.sessions[slot];
-        if session.handoff.deferred_input.is_none() && self.role.accepts_message(session, message) {
+        let may_overtake = || match *message {
+            Message::Session(SessionMessage::Clock { time_ms, .. }) => {
+                session.keeps_zero_delay(self.node.now(), self.node.timers(), time_ms)
+            }
+            _ => false,
+        };
+        if (session.handoff.deferred_input.is_none() || may_overtake())
+            && self.role.accepts_message(session, message)
+        {
             Selection::Accepted
         } else if self.append_worker_chunks(slot, bytes) > 0 || self.try_defer_message(slot, message, bytes) {
             Selection::Consumed

@@ -17,7 +17,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const BURST_BYTES: u64 = 8 * 1024;
 
 /// Delays are in [`Chunk::DELAY_UNIT`].
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct LinkDelay {
     /// The lowest difference between the two clocks, in this interval and in the one before.
     min_offsets_ms: [Option<i64>; 2],

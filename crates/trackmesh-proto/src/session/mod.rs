@@ -138,6 +138,13 @@ impl Session {
         self.link_delay.has_delay() || self.get_ack_delay(now, timers) > 0
     }
 
+    /// Returns whether the input has no delay, both before and after a `CLOCK` with `time_ms`.
+    pub fn keeps_zero_delay(&self, now: Timestamp, timers: &Timers, time_ms: u64) -> bool {
+        let mut link_delay = self.link_delay.clone();
+        link_delay.handle_clock(now, self.send_window.get_round_trip(), time_ms, 0);
+        [self.link_delay.inbound, self.get_ack_delay(now, timers), link_delay.inbound] == [0; 3]
+    }
+
     #[inline]
     pub fn get_progress(&self, now: Timestamp) -> Progress {
         Progress {
