@@ -102,7 +102,8 @@ impl Relay {
     }
 
     fn follow_origin(&mut self, context: &mut Context, origin: OriginId, first_new_claim: Option<usize>) {
-        context.budget.spend(Work::Change, 1);
+        // It searches about ten tables that have every origin.
+        context.budget.spend(Work::Change, 3);
         if origin != self.origin {
             self.forwarder.follow_router(context, &self.router, origin, first_new_claim);
         }

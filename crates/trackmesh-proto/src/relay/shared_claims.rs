@@ -18,31 +18,34 @@ pub(super) struct SharedClaims {
 }
 
 impl SharedClaims {
-    /// Follows a change of the claims of `origin`.
+    /// Follows a change of the claims of `origin`, from index `first_new_claim`.
     pub fn update_origin(
         &mut self,
         context: &mut Context,
         router: &Router,
         store: &TrackStore,
         origin: OriginId,
+        first_new_claim: usize,
     ) {
         let deadline = context.now + context.timers.grace_period;
         if self.sweep_time <= context.now {
             self.sweep_time = deadline;
             self.entries.retain(|_, (deadline, _)| context.now < *deadline);
         }
-        let claims = router.get_claims(origin).unwrap_or_default();
+        let claims =
+            router.get_claims(origin).and_then(|claims| claims.get(first_new_claim..)).unwrap_or_default();
         context.budget.spend(Work::Visit, claims.len());
         let claims = claims.iter().filter(|claim| {
             store.get_index().has_tracks(Scope::ANY, &claim.to_range())
                 && router.has_other_origin(claim, origin)
         });
-        let paths = Vec::from_iter(claims.map(|claim| claim.to_range()));
-        _ = if paths.is_empty() {
-            self.entries.remove(&origin)
-        } else {
-            self.entries.insert(origin, (deadline, paths))
-        };
+        let entry = self
+            .entries
+            .remove(&origin)
+            .filter(|(deadline, _)| first_new_claim > 0 && context.now < *deadline);
+        let mut paths = entry.map(|(_, paths)| paths).unwrap_or_default();
+        paths.extend(claims.map(|claim| claim.to_range()));
+        self.entries.extend((!paths.is_empty()).then_some((origin, (deadline, paths))));
     }
 
     /// Returns the paths within which an edit of `scope` carries resume cursors for the tracks of every origin.

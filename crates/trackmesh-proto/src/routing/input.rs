@@ -31,7 +31,7 @@ impl Router {
         let (mut reader, mut defined_hops, mut result) = (Reader::new(body), Vec::new(), Ok(()));
         while result.is_ok() && !reader.is_empty() {
             result = self.handle_entry(now, neighbour, &mut reader, &mut defined_hops);
-            budget.spend(Work::Visit, 1);
+            budget.spend(Work::Change, 1);
         }
         budget.spend(Work::Read, std::mem::take(&mut self.neighbours.visit_count));
         defined_hops.into_iter().for_each(|hops| self.hop_table.release(hops.id));

@@ -1,5 +1,7 @@
 //! Path selection, the feasibility condition and seqno requests (R1, R3).
 
+use std::cmp::Ordering;
+
 use smallvec::SmallVec;
 
 use super::Router;
@@ -38,6 +40,32 @@ struct Candidate {
     is_feasible: bool,
 }
 
+/// The candidates with the lowest distance, of the feasible ones and of the others.
+#[derive(Default)]
+struct BestCandidates {
+    feasible: Candidates,
+    infeasible: Candidates,
+    /// The number of paths that have been compared.
+    visit_count: usize,
+}
+
+impl FromIterator<Candidate> for BestCandidates {
+    fn from_iter<I: IntoIterator<Item = Candidate>>(candidates: I) -> Self {
+        let mut best = Self::default();
+        candidates.into_iter().for_each(|candidate| {
+            best.visit_count += 1;
+            let ties = if candidate.is_feasible { &mut best.feasible } else { &mut best.infeasible };
+            match ties.first().map(|tie| candidate.distance.cmp(&tie.distance)) {
+                Some(Ordering::Greater) => return,
+                Some(Ordering::Less) => ties.clear(),
+                _ => {}
+            }
+            ties.push(candidate);
+        });
+        best
+    }
+}
+
 impl Origin {
     /// Returns the lowest seqno at which a path with the advertised `cost` is feasible (R3).
     pub(super) fn compute_feasible_seqno(&self, cost: u64) -> u32 {
@@ -57,8 +85,8 @@ impl Router {
                 true => self.list_all_candidates(origin),
                 false => self.list_candidates(origin, change),
             };
-        let (feasible, mut infeasible): (_, Candidates) =
-            candidates.into_iter().partition(|candidate| candidate.is_feasible);
+        self.neighbours.visit_count += candidates.visit_count;
+        let BestCandidates { feasible, mut infeasible, .. } = candidates;
         let mut ecmp_set = self.build_ecmp_set(origin, feasible);
         let hold = self.break_tie(origin, &ecmp_set).and_then(|best| self.find_hold(now, origin, best));
         self.origins[origin].held_until = hold.map(|(_, deadline)| deadline);
@@ -193,12 +221,12 @@ impl Router {
         (is_stable && best.distance <= current.path.cost && now < deadline).then_some((current, deadline))
     }
 
-    fn list_all_candidates(&self, origin: OriginIndex) -> Candidates {
+    fn list_all_candidates(&self, origin: OriginIndex) -> BestCandidates {
         self.neighbours.iter_related(origin).filter_map(|index| self.get_candidate(origin, index)).collect()
     }
 
     /// Returns the paths that can be the best feasible one, or the cheapest, after `change`.
-    fn list_candidates(&self, origin: OriginIndex, change: Option<PathChange>) -> Candidates {
+    fn list_candidates(&self, origin: OriginIndex, change: Option<PathChange>) -> BestCandidates {
         let state = &self.origins[origin];
         let get_candidate = |neighbour| self.get_candidate(origin, neighbour);
         let changed = change.map(|change| change.neighbour);
@@ -212,10 +240,8 @@ impl Router {
         state.ecmp_set.iter().copied().chain(others).filter_map(get_candidate).collect()
     }
 
-    /// Keeps the best of `candidates`. Of too many equal ones, every relay keeps the same.
+    /// Of too many equal `candidates`, every relay keeps the same.
     fn build_ecmp_set(&self, origin: OriginIndex, mut candidates: Candidates) -> Candidates {
-        let min_distance = candidates.iter().map(|candidate| candidate.distance).min();
-        candidates.retain(|candidate| Some(candidate.distance) == min_distance);
         if candidates.len() > MAX_NEXT_HOPS_PER_ORIGIN {
             let id = self.origins[origin].id;
             candidates.sort_unstable_by_key(|tie| hash_words([id.0, self.neighbours[tie.neighbour].tag.0]));

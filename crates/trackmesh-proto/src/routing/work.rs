@@ -85,7 +85,7 @@ impl Router {
         } else if !self.finish_hold_down(self.timeout_time) {
             return false;
         }
-        budget.spend(Work::Visit, 1);
+        budget.spend(Work::Change, 1);
         budget.spend(Work::Read, std::mem::take(&mut self.neighbours.visit_count));
         true
     }

@@ -41,8 +41,8 @@ impl Forwarder {
         first_new_claim: Option<usize>,
     ) {
         let has_new_claims = first_new_claim.is_some();
-        if has_new_claims {
-            self.shared_claims.update_origin(context, router, &self.inbound_state.store, origin);
+        if let Some(index) = first_new_claim {
+            self.shared_claims.update_origin(context, router, &self.inbound_state.store, origin, index);
         }
         self.inbound_state.upstreams.set_next_hop(context, origin, router.get_upstream(origin));
         for class in self.inbound_state.upstreams.iter_classes() {

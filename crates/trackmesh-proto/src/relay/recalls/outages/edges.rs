@@ -58,7 +58,7 @@ impl Outages {
     ) -> &mut OriginHistory {
         let is_young = self.is_young(context);
         self.histories.entry(origin).or_insert_with(|| {
-            let mut history = OriginHistory::default();
+            let mut history = Box::<OriginHistory>::default();
             if router.is_edge() && !is_young {
                 let isolation = router.find_recent_isolation(context.now);
                 history.imported_at = get_time(context);

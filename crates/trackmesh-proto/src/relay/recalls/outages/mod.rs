@@ -32,7 +32,7 @@ const REPORT_DELAY: Duration = Duration::from_secs(2);
 pub(super) struct Outages {
     started_at: Timestamp,
     first_link_at: Option<Timestamp>,
-    histories: BTreeMap<OriginId, OriginHistory>,
+    histories: BTreeMap<OriginId, Box<OriginHistory>>,
     /// Each `OriginHistory::check_at`, and the times at which a brief history may be dropped.
     deadlines: BTreeSet<(Timestamp, OriginId)>,
     /// The unreachable origins that the router still has claims of, each with the start of its outage.
