@@ -45,7 +45,7 @@ impl Relay {
                 if is_subscriber {
                     return self.forwarder.get_responder_mut(slot).write_cancellations(context, batch);
                 }
-                self.forwarder.write_edits(context, slot, session.send_window.get_round_trip(), batch);
+                self.forwarder.write_edits(context, slot, batch);
                 self.forwarder.write_fetches(context, slot, batch);
             })
         })

@@ -35,23 +35,13 @@ pub(super) struct EditQueue {
     suspended: Option<Box<OutgoingEdit>>,
     /// The paths whose resume cursors an earlier edit in `unsent_edits` has carried.
     resumed_paths: PathRanges,
-    /// Edits that await their markers, with the time at which each was sent and the number of its resume cursors.
-    sent_edits: VecDeque<(Edit, Timestamp, usize)>,
-    /// The resume cursors of `sent_edits`.
-    sent_cursor_count: usize,
+    /// Edits that await their markers, with the time at which each was sent.
+    sent_edits: VecDeque<(Edit, Timestamp)>,
     last_sent_id: EditId,
     /// The latest edit that had over [`LARGE_CURSOR_COUNT`] resume cursors.
     large_edit_id: Option<EditId>,
     /// The prefixes of all these edits.
     prefix_count: usize,
-}
-
-/// The size of the edits that no marker has answered.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct UnansweredCounts {
-    pub prefix_count: usize,
-    /// The resume cursors of those that have been sent.
-    pub cursor_count: usize,
 }
 
 /// An edit whose resume cursors and parts are being written.
@@ -145,10 +135,6 @@ impl EditQueue {
         self.prefix_count
     }
 
-    pub fn count_unanswered(&self) -> UnansweredCounts {
-        UnansweredCounts { prefix_count: self.prefix_count, cursor_count: self.sent_cursor_count }
-    }
-
     pub fn count_in_flight(&self) -> usize {
         self.sent_edits.len()
     }
@@ -157,15 +143,12 @@ impl EditQueue {
         self.unsent_edits.iter().any(|edit| edit.scope == scope)
             || self.outgoing.as_ref().is_some_and(|outgoing| outgoing.edit.scope == scope)
             || self.suspended.as_ref().is_some_and(|suspended| suspended.edit.scope == scope)
-            || self.sent_edits.iter().any(|(edit, ..)| edit.scope == scope)
+            || self.sent_edits.iter().any(|(edit, _)| edit.scope == scope)
     }
 
     /// Removes the oldest edit that awaits its marker. Returns it with the time at which it was sent.
     pub fn pop_sent(&mut self) -> Option<(Edit, Timestamp)> {
-        let (edit, sent_at, cursor_count) = self.sent_edits.pop_front()?;
-        self.prefix_count -= edit.count_prefixes();
-        self.sent_cursor_count -= cursor_count;
-        Some((edit, sent_at))
+        self.sent_edits.pop_front().inspect(|(edit, _)| self.prefix_count -= edit.count_prefixes())
     }
 
     /// Lets new edits go before the rest of a large edit's resume cursors. [`Self::resume_large_edit`] must follow.
@@ -249,8 +232,7 @@ impl EditQueue {
                 if let Some(outgoing) = self.outgoing.take_if(|_| is_last) {
                     self.last_sent_id = edit_id;
                     context.joins.handle_sent_edit(context.now, slot, edit_id, &outgoing.edit);
-                    self.sent_edits.push_back((outgoing.edit, context.now, outgoing.cursor_count));
-                    self.sent_cursor_count += outgoing.cursor_count;
+                    self.sent_edits.push_back((outgoing.edit, context.now));
                     context.statistics.increment(Counter::EditsSent);
                 }
             }

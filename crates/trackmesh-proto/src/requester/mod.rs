@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use self::alias_hints::AliasHints;
 pub(crate) use self::appends::PrefetchStage;
-use self::edit_queue::{EditQueue, UnansweredCounts};
+use self::edit_queue::EditQueue;
 use self::fetches::Fetches;
 use self::markers::InboundCut;
 pub(crate) use self::records::ReceivedRecord;
@@ -291,7 +291,7 @@ impl Requester {
     }
 
     /// Writes unsent edits, each after its resume cursors (D4). Once none is queued, it calls `build_edit`
-    /// with the size of the unanswered ones for more, and skips those that are empty. Within the paths that
+    /// with the number of unanswered prefixes for more, and skips those that are empty. Within the paths that
     /// `list_shared_paths` returns for an edit's scope, the tracks of other origins get resume cursors too.
     /// `is_awaited` selects the tracks for which a reader needs every later record.
     pub fn write_edits<'a>(
@@ -301,7 +301,7 @@ impl Requester {
         batch: &mut Batch<'_>,
         is_awaited: impl Fn(TrackId) -> bool,
         list_shared_paths: impl Fn(Scope) -> &'a [Range<Path>],
-        mut build_edit: impl FnMut(&mut Context, UnansweredCounts) -> Option<smallvec::SmallVec<[Edit; 1]>>,
+        mut build_edit: impl FnMut(&mut Context, usize) -> Option<smallvec::SmallVec<[Edit; 1]>>,
     ) {
         let build_cursor = |id: TrackId| {
             // A parked route continues from the cursor of another class's live stream (E8).
@@ -319,7 +319,7 @@ impl Requester {
         let build_cursor = (!self.policy.omits_resume_cursors).then_some(build_cursor);
         self.edits.suspend_large_edit();
         while self.edits.write(context, self.slot, store, build_cursor, &list_shared_paths, batch) {
-            if let Some(edits) = build_edit(context, self.edits.count_unanswered()) {
+            if let Some(edits) = build_edit(context, self.edits.count_prefixes()) {
                 for edit in edits.into_iter().filter(|edit| edit.count_prefixes() > 0) {
                     self.edits.push_edit(edit);
                 }

@@ -17,21 +17,11 @@ use crate::routing::Upstream;
 use crate::slot::Slot;
 use crate::timer::Timer;
 use std::collections::btree_map::Entry;
-use std::time::Duration;
 
 /// The typical size of one route's `RESUME` and `ANNOUNCE`.
 const LISTED_ROUTE_BYTES: i64 = 128;
 /// The listing of fewer routes takes at most about 1 s at 1 Mbit/s.
 const MIN_LARGE_LISTING_ROUTES: usize = 1024;
-
-/// The resume cursors that a join's edit may find ahead of it on a short link. An upstream serves them in about 1 ms.
-pub(super) const MIN_MOVE_WINDOW: usize = 256;
-
-/// Returns how many resume cursors may await their markers before further origins wait to move (D4). A long link
-/// carries them at about the rate at which one core serves them.
-pub(super) fn compute_move_window(round_trip: Duration) -> usize {
-    MIN_MOVE_WINDOW * (round_trip.as_millis() as usize).max(1)
-}
 
 /// Returns whether listing the routes of `requester` on another session takes more bytes than their records do in 1 s.
 /// A link that can carry the records may then need seconds for the listing, during which they must not stop (R8).

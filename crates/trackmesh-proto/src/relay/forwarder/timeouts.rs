@@ -1,20 +1,18 @@
 //! The timed and the sliced work of the forwarder.
 
 use super::Forwarder;
-use super::failover::MIN_MOVE_WINDOW;
 use crate::Scope;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::relay::forwarder::ForwarderEvent;
-use crate::relay::inbound_state::InboundState;
 use crate::relay::local_tracks::LocalState;
 use crate::relay::scans::Scan;
 use crate::responder::TrackProvider;
 use crate::slot::Slot;
 use crate::store::{TrackId, Usage};
 use crate::timer::Timer;
-use crate::{OriginId, Prefix, Rate};
+use crate::{OriginId, Prefix};
 
 impl Forwarder {
     pub fn advance_sweep(&mut self, context: &mut Context) {
@@ -82,17 +80,10 @@ impl Forwarder {
         }
     }
 
-    /// In a failover of many prefixes, requests that of a running track ahead of the others. In one of many tracks,
-    /// the frequent ones precede the move window, because their readers notice a stall first.
+    /// In a failover of many prefixes, requests that of a running track ahead of the others.
     fn prioritise_track(&mut self, context: &mut Context, scope: Scope, id: TrackId) {
         let demand = self.inbound_state.demand.get(scope);
-        let InboundState { store, upstreams, .. } = &self.inbound_state;
-        let is_urgent = store.len() > MIN_MOVE_WINDOW
-            && store[id].rate >= Rate::MIN_REPORTED
-            && upstreams
-                .get_slot(scope)
-                .is_some_and(|slot| upstreams.get_interest(slot).is_move_pending(scope));
-        if (is_urgent || demand.len() > SLICE_LENGTH)
+        if demand.len() > SLICE_LENGTH
             && let Some(prefix) = demand.find_outermost(&self.inbound_state.store[id].path)
         {
             self.inbound_state.upstreams.mark_changed(context, &self.inbound_state.demand, scope, prefix);

@@ -6,9 +6,7 @@ use crate::wire::{Edit, Parameters};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
-use super::failover::compute_move_window;
 use super::{Forwarder, ForwarderEvent};
 use crate::batch::Batch;
 use crate::budget::Work;
@@ -330,13 +328,7 @@ impl Forwarder {
         }
     }
 
-    pub fn write_edits(
-        &mut self,
-        context: &mut Context,
-        slot: Slot,
-        round_trip: Duration,
-        batch: &mut Batch<'_>,
-    ) {
+    pub fn write_edits(&mut self, context: &mut Context, slot: Slot, batch: &mut Batch<'_>) {
         let InboundState { store, fan_in, demand, upstreams, .. } = &mut self.inbound_state;
         let (now, shared_claims) = (context.now, &self.shared_claims);
         let list_shared_paths = |scope| shared_claims.get_paths(now, scope);
@@ -353,9 +345,8 @@ impl Forwarder {
             batch,
             is_awaited,
             list_shared_paths,
-            |context, unanswered| {
-                let may_move = unanswered.cursor_count < compute_move_window(round_trip);
-                let edit = upstreams.build_edit(context, demand, slot, unanswered.prefix_count, may_move)?;
+            |context, unanswered_count| {
+                let edit = upstreams.build_edit(context, demand, slot, unanswered_count)?;
                 Some(attach_parameters(edit, &self.edit_parameters))
             },
         );

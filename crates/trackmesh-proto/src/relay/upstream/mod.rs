@@ -227,20 +227,15 @@ impl UpstreamSelector {
         }
     }
 
-    /// Builds a session's next edit, which may be empty. A large change waits while the session is congested, and the
-    /// demand of a moved scope unless it `may_move`.
+    /// Builds a session's next edit, which may be empty. A large change waits while the session is congested.
     pub fn build_edit(
         &mut self,
         context: &mut Context,
         demand: &Demand,
         slot: Slot,
         unanswered_count: usize,
-        may_move: bool,
     ) -> Option<Edit> {
         let interest = &mut self.interests[slot];
-        if may_move {
-            interest.admit_move();
-        }
         let mut edit = interest.build_small_edit(context, demand).or_else(|| {
             (!interest.is_congested(unanswered_count)).then(|| interest.build_large_edit(context, demand))?
         })?;
@@ -258,12 +253,7 @@ impl UpstreamSelector {
         mode: Option<Mode>,
     ) {
         self.interests[slot].set_mode(scope, mode);
-        let (interest, demand) = (&mut self.interests[slot], demand.get(scope));
-        let has_changes = match mode {
-            Some(Mode::Current) => interest.mark_moved(demand, scope),
-            _ => interest.mark_changed(demand, scope, &Prefix::root()),
-        };
-        if has_changes {
+        if self.interests[slot].mark_changed(demand.get(scope), scope, &Prefix::root()) {
             context.urgent.push(slot);
         }
     }
@@ -377,7 +367,7 @@ mod tests {
         assert_eq!(selector.upstreams.len(), entry_count + 1);
         assert_eq!(selector.get_upstream(Scope::new(OriginId(3), class)), upstream);
         assert_eq!(
-            selector.build_edit(context, &demand, Slot(0), 0, true).map(|edit| edit.add),
+            selector.build_edit(context, &demand, Slot(0), 0).map(|edit| edit.add),
             Some(vec![Prefix::root()])
         );
     }

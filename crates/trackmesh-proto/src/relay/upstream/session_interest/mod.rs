@@ -37,8 +37,6 @@ pub(in crate::relay) struct SessionInterest {
     /// Those with too many prefixes for one slice. They wait for the others.
     large_prefixes: BTreeSet<(Scope, Prefix)>,
     large_diff: Option<Box<Diff>>,
-    /// The scopes whose upstream this session has become, and whose demand has yet to enter `changed_prefixes`.
-    moved_scopes: BTreeSet<Scope>,
     /// The prefixes that the peer accepts, if it has a limit (E10).
     max_prefixes: Option<usize>,
     /// The prefixes after every finished edit.
@@ -64,26 +62,7 @@ impl SessionInterest {
     }
 
     pub fn has_large_changes(&self) -> bool {
-        self.large_diff.is_some() || !self.large_prefixes.is_empty() || !self.moved_scopes.is_empty()
-    }
-
-    pub fn is_move_pending(&self, scope: Scope) -> bool {
-        self.moved_scopes.contains(&scope)
-    }
-
-    /// Like [`Self::mark_changed`] for all the `demand`, which waits for [`Self::admit_move`].
-    pub(super) fn mark_moved(&mut self, demand: &OriginDemand, scope: Scope) -> bool {
-        match demand.len() {
-            0 => self.mark_changed(demand, scope, &Prefix::root()),
-            _ => self.moved_scopes.insert(scope),
-        }
-    }
-
-    /// Lets the next edit request one moved scope, unless other changes wait.
-    pub(super) fn admit_move(&mut self) {
-        if self.changed_prefixes.is_empty() {
-            self.changed_prefixes.extend(self.moved_scopes.pop_first().map(|scope| (scope, Prefix::root())));
-        }
+        self.large_diff.is_some() || !self.large_prefixes.is_empty()
     }
 
     pub(super) fn set_max_prefixes(&mut self, max_prefixes: usize) {
@@ -117,7 +96,6 @@ impl SessionInterest {
     }
 
     pub(super) fn set_mode(&mut self, scope: Scope, mode: Option<Mode>) {
-        self.moved_scopes.remove(&scope);
         match mode {
             Some(mode) => self.modes.insert(scope, mode),
             None => self.modes.remove(&scope),
