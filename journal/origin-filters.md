@@ -76,7 +76,7 @@ The most useful check was temporary: it made every relay with a client an edge, 
 | A filter at its limit dropped all else and kept `/` | The sweep stopped at the first prefix that did not fit. |
 
 With promotion disabled, both transit scenarios and the router's random test fail. With the answer's histories disabled too, so do four of the gap scenarios.
-A quarter of the random meshes' relays are now edges. The promise check has none of its own: with a wrapper that adds `--transit-cost 1000` to about half of the relays,
+A quarter of the random meshes' relays are now edges, and so are some in six cases of the promise check. With a wrapper that adds `--transit-cost 1000` to about half of the relays,
 37 cases passed, and 27 with half of the processes at a244c1b.
 
 ## Limits, and next steps
@@ -88,3 +88,27 @@ A quarter of the random meshes' relays are now edges. The promise check has none
 - Two partitions without any reachable origin, which only a stub joins, exchange the history of a forgotten origin only once some origin appears.
 - A digest covers all origins, so each new origin costs one small message on every edge link.
 - Most of the remaining 434 MB are probably paths between peered hubs and cores, which was not measured by link. The stub rule could apply to those links too.
+
+## A slow hub
+
+On 250 real hosts, the first seconds of the league night were worse with filters than without: a p99 of 393 to 786 ms in seconds 2 to 6, against 328 to 573. A tenth of those hosts lose over 40% of their CPU, so nearly every edge has a slow hub among its 20.
+The counters showed 56,000 resume cursors used in those seconds against 5, and 14,500 moves at edges. The suspects included pulled claims, the hold-down and the router's budget, which I left unchanged. There were two causes:
+
+1. A first join waited for each hub whose digest differed, and a slow hub's digest is stale while origins appear. Now only `SYNCED` waits for it.
+2. An edge chose among the hubs that had answered within 10 ms. If the late one was its preferred hub, R7 moved the origin there within a second, in the middle of the join, and to the slowest hub of all. Now that move waits until the origin has no demand.
+
+The simulator replayed the first 7 s of that trace, with 2,000 relays, one track a match, a quarter of the viewers, and a tenth of the hubs and cores paused for 20 to 200 ms at a time. Both changes together, one deterministic run:
+
+| Second | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|
+| Join p99, ms, with no pause | 257 | 256 | 257 | 256 |
+| Before | 397 | 377 | 427 | 362 |
+| After | 362 | 361 | 392 | 326 |
+| Slowest join, before | 748 | 776 | 1,021 | 617 |
+| After | 561 | 556 | 491 | 401 |
+| Resume cursors used, before | 792 | 2,034 | 1,432 | 246 |
+| After | 4 | 2 | 0 | 1 |
+
+The first version postponed the move by 60 s. That broke T14's steady split, which allows no later change.
+
+The same runs had 11 findings of `stale_interest` at rest. Six of the named links were checked: each changed state between the samples, and five agreed in the last. So those were probably removals of a move in flight, over two samples that are 300 ms apart.
