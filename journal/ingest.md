@@ -51,10 +51,7 @@ idle track's rate every 16 s. An idle track among 300,000 went from 587 to 212 n
 It is still a scan of the table, 0.06 cores at 300,000 tracks. `sweep_track` polls the state of sessions and upstreams (pending routes, lagging links, awaited tails), and each
 of those needs an event before idle tracks can leave the sweep.
 
-## What workers still need
+## With workers
 
-- `RecentChunks::push` runs at the commit, and is the only use of the chunk's bytes there. It must move to the first phase, or to each worker.
-- `Role::append_chunks` takes `&mut self` and runs both phases. The core thread would run the first under the shared lock, and commit at the start of each exclusive section.
-- A reader can be ahead of `head_seq` and `known_end` until the commit. No responder has run in that state; delay commits in the simulator first.
-- Eviction and expiry read every cursor of a track (`Readers::list_read_seqs`). Workers should report only the cursors that lag or fetch.
-- A publisher's chunks reach the stall detector one by one at the commit. That is about 30 ns a frame at an origin, and was not batched.
+The first phase runs on the session's worker, which also copies the chunk for `RecentChunks`, and the core commits at the start of each exclusive section ([worker-responders.md](worker-responders.md)).
+A live stream stops at `known_end`, so no cursor passes the commit. A publisher's chunks still reach the stall detector one by one at the commit, for about 30 ns a frame.

@@ -1,50 +1,77 @@
-# Responders on worker threads: the plan
+# Responders on workers
 
-Not built. I/O threads own sockets and TLS, but one thread still runs every responder. At 10,000 viewers behind 400 sessions, the responders take about
-three quarters of the state machine's time (`benches/hub.rs`), and most of that is joins, whose cost is cache misses in per-session state. More cores are the only large gain left.
+This entry is about the division of the state machine. [worker-threads.md](worker-threads.md) has the lock, the threads and the capacities that they reach.
 
-The layout: the **core** ingests and routes. Each **worker** owns some sessions' responders, reads `InboundState` under a shared lock, and sends its requests in batches.
+## Problem
 
-## What exists
+I/O threads owned sockets and TLS, but one thread ran every responder. At 10,000 viewers behind 400 sessions, the responders took about three quarters of the state machine's time (`benches/hub.rs`).
+On 8 cores that thread was saturated, and six cores were idle.
 
-| Part | State |
+## Design
+
+A worker is a second `Engine`, with its own `Context`, sessions and `FanOutShard`. It runs only while the relay's lock is shared, and reads the core. For an exclusive section, the driver moves two pointers for each worker into the core.
+The core then has every session, and its 37 sites that read or change responders stay synchronous. `docs/architecture.md` lists who does what. The division has no `unsafe` code and no lock of its own, apart from the appender's mutex.
+
+Four rules made it small:
+
+1. **The core can do anything for any session.** A worker has only the frequent cases, and leaves the rest in order. A new message type goes to the core without any further code.
+2. **The core uses its own `Context` for all sessions.** Urgent sessions, liveness checks and responders' timers are passed to their workers afterwards, so no call site selects a context.
+3. **A session's stream is a sequence of ordinary batches, built by either side.** The core stages one with the same function, so windows, shares and `CLOCK`s count it as sent. Route changes wait while `ROUTING` or `GRANT` may be unstaged.
+4. **A worker reads the feed before anything else, and a section starts with the workers' appends and requests.** Each side therefore sees a state that one thread could have reached.
+
+### Options
+
+| Option | Result |
 |---|---|
-| `FanOut` | Self-contained: responders, the prefix index, the reader index and cursor expiry. It can be instantiated once per worker. |
-| `relay/core_requests.rs` | A session's input, output and expiry take `&mut FanOut`, `&mut Context` and `&InboundState`. Their six effects on relay-wide state are `CoreRequest`s, which the forwarder handles at once. |
-| `NewRecords` | A plain `Copy` summary of a chunk, which can cross threads. |
-| `RecentChunks` | A steady cursor sends small records [without reading the store](pulled-records.md). |
-| `LogReader`, `Appender` | Segments can be read during an append, and an in-order chunk is appended through `&TrackStore`. No responder uses `LogReader` yet. |
+| Commands for each change of a responder, and replicas of the routes | Not built. Its model served as many viewers (29,000 and 50,000, against 42,000 twice), and 37 sites would have become messages. |
+| Subscribers' sessions first, and links later with a split byte stream | Not needed: with rules 1 and 3, a link is no special case. |
+| Demand counted once for each worker | Not built. A client's changes wait in its own queue, so the last holder's removal could precede the first holder's addition, and each move would change the counts. |
+| **Exact counts, which workers change atomically while they stay above zero** | A worker can then also allow `SYNCED` itself, which saves a second write for each edit. |
+| Prefetching the input before the section, and appending in it | No gain ([worker-threads.md](worker-threads.md)) |
+| **Appending on the worker, and committing in the section** | A worker defers a link's control messages, and continues with the chunks of other aliases. Otherwise the core would get the rest of each input after the first marker. |
+| Sending records before their commit | Not built. A cursor that is not steady would need a second notification. |
+| Reindexing a moved session outside the section | Not built. The core's iterators would miss its cursors meanwhile, and the worker's step would delay the next section as long. |
 
-## Steps
+## What each change gains
 
-Each can land alone, on one thread, under the simulator.
+`trackmesh-hub-bench --hub-cores 5 --viewers 10000`, with 375,000 frames/s in and 5.6 million out. One build had a switch for each change, and the four variants ran alternately, three times, on a busy 32-core Intel machine.
+Other processes took much of its CPU, so the delays of those runs mean nothing. The figure is the share of the time in exclusive sections.
 
-1. **Defer the requests.** Drain `FanOut::requests` from a timer that is due at once, at a point drawn from the seed. One race is new: a neighbour's listing can run before its demand exists,
-   and then finds a track `Gone` that would have been `Pending`. A client's listing already can. `SYNCED` is safe, because it waits for `allow_synced`, which answers `AddInterest`.
-   `examine_listing` reads `has_listing`; move that test to the receiver of the answer. A closed slot stays reserved until its last request is handled.
-2. **Queue the other direction** as `WorkerCommand`s, in one FIFO for each worker. These are the calls that change a responder from outside:
+| | Exclusive |
+|---|---|
+| All changes | 0.07, 0.07, 0.10 |
+| Without appends on workers: each chunk is deferred to the core | 0.26, 0.22, 0.23 |
+| Without shared counts: each edit is a request | 0.13, 0.15, 0.15 |
+| Without the list of lagging sessions: expiry asks every cursor | 0.12, 0.11, 0.11 |
 
-   | Command | Replaces |
-   |---|---|
-   | `Records(TrackId, NewRecords)` | `offer_records` |
-   | `RouteChanged(TrackId)`, `WakeCursors(TrackId)` | `schedule_route_changes` and `wake_cursors`. The worker reads the availability itself, but a stall that is undone before it looks must stay visible (`switched_routes`), so the command carries the state. |
-   | `AllowSynced(ListingKey, scopes)`, `RetryAnnouncements` | `allow_synced`, `retry_deferred_announcements` |
-   | `Overdue(TrackId, origin, delay)` | The loop in `report_overdue` |
-   | `SetPolicy`, `RestrictInterest`, `ReconcileDenial`, `Close` | `peers.rs`, `denials.rs`, `close.rs` |
+Not measured by themselves: route changes through the feed, the bypass of deferred messages, and the prefetches of a move. That benchmark has no failover and no upstream link.
+The commit fell from 3.0% of the hub's samples to under 1.8% when its prefetches were batched (one profile each).
 
-   The FIFO keeps today's order: a track's records precede its withdrawal, and a route change precedes `AllowSynced`. A `TrackId` must not be reused before every worker has passed the commands that name it.
-3. **Several `FanOut`s, run inline.** Give each its own `Context` (timers, flush queues, statistics, budget). A `FanOutSet` keeps today's read-only methods (`iter_readers`, `iter_covering_slots`, `Index<Slot>`, `Readers`)
-   by chaining them, so the other readers of responders stay synchronous: confirmations, drains, recalls, queries, the balancer and eviction. They must first drain the commands, or a confirmation could pass a cursor that is not yet queued.
-   Count demand once for each worker: `AddInterest` is still needed for each listing, but only the first and last holder of a prefix in `FanOut::interest` need change the demand.
-4. **Share the ring.** Make a full `RecentChunks` block an `Arc`, or use the append-only buffer of `cache/buffer.rs`, and send the blocks with the commands. A worker then scans `Records` in order, and needs no lock to queue or send a steady cursor's small records.
-   Large records need the log: keep one `LogReader` for each track and worker, in `ReaderList`. One for each cursor would pin a segment for each stalled session, and make all workers write one reference count.
-5. **Threads.** The worker is the I/O thread that owns the socket. It holds the shared lock for an edit, a listing slice or a turn of `serve_cursor`, and yields it between them.
-   The core appends under the shared lock, and takes the exclusive one, with a timeout, to commit appends and to change routes. A log can then be ahead of `head_seq`, so send `Records` after the commit.
+## Wrong guesses
 
-## The hard part
+- **"A prefetch between two commits hides their misses."** Indexing the store loads the slab's tag, on the track's third cache line, and 56% of the loop's samples waited for that load. Only a short loop over a batch overlaps them.
+- **"A request is still true when the core gets it."** A worker found a record missing that another had already appended. The core committed it, and then fetched it again (seed 3714, with two workers).
+- **"A link's delay can reach the core with the next section."** The chunks after a `CLOCK` then had the delay before it, and a hub that kept stalling was left after 9 s in place of 5.
+- **"Then a `CLOCK` can always overtake deferred messages."** It reset the delay before the core dated a deferred end record, and a subscriber skipped a tail of 15 frames with no notice. We first blamed the subscriber, because the logged
+  route messages were equal; the log omits `join_age`. A `CLOCK` now overtakes only while the delay is zero before and after it. One ends every batch of a busy link, so it cannot always be a barrier.
 
-A session has a requester too, and both directions share one byte stream and one `Session`. For a subscriber the requester is idle, so **move subscriber sessions first**: their whole `Session` can live on the worker,
-and only `HELLO`, tokens and queries go to the core. For a link, the worker must split the input: `EDIT`, `FETCH`, `RESUME` and `PAUSE` are its own, and the rest goes to the core in order.
-The core's output (`ROUTING`, `GRANT`, edits, fetches) then travels as encoded bytes in the command FIFO, which keeps it ahead of the route changes that depend on it.
+## Scenarios with workers
 
-Failovers hold the exclusive lock for `refresh_track` on every track, and were never modelled. Measure T18 as soon as threads run.
+With `SIM_WORKERS=2`, one in 16 sections moves a random session, which is far more often than in a real relay. In the last runs, 5 of 674 short scenarios and 12 of 115 long ones then failed. None is in CI in that form.
+
+| Tests | Why |
+|---|---|
+| Two of `edge_filters` | By reading: staged routing messages coalesce only within a section, so an edge also learns an earlier partition's origin. |
+| `memory`, `control_bytes`, two of `isolation` | Not examined. Each worker has its own column of 32 B for each track, and a move is one call. A route took 462 B, against 400. |
+| `overload_collapses`, `hidden_stalls`, `load_recovery`, `load_shared_hubs`, `publisher_splits` | They passed in one run without the random moves. Why a move disturbs them was not found. |
+| Two of `client_recovery`, `client_splits`, `load_stability`, `two_origins` | One or two cases each, at a threshold. Not examined. |
+| `load_routing` | It also failed without workers at that commit. |
+
+## Limits and next steps
+
+- **A failover is still mostly serial.** The core stores every announcement and repair, and expands each new prefix. In a replay of 24 relays whose hubs crash, its time went to input (30%), commits (17%), the sweep (16%, half of it
+  `measure_arrivals`), attaching and detaching (10%) and requests (7%). Repairs could be appended by workers, and rates measured by them.
+- **A move takes a step for each cursor, in one section.** A session with 300,000 routes would stop all threads for tens of milliseconds.
+- **Eviction for the budget does not see a worker's unread feed.** A steady cursor counts as caught up until its worker has run, so a cache that holds only milliseconds could evict a record that must then be fetched. No test has shown it.
+- **The feed is read in one step**, which a long pause of the worker makes long.
+- `read_feed` takes about 30 ns for each delivered frame. The fields of a responder that it changes are spread over several cache lines.
