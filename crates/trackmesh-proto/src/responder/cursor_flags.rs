@@ -11,8 +11,10 @@ const QUEUED: u8 = 1;
 const BEFORE_WITHDRAWAL: u8 = 2;
 /// [`super::Responder::is_steady`] holds. It may also hold without this flag.
 const STEADY: u8 = 4;
+/// The cursor is queued, and has a live stream that is not paused. A new record changes nothing about it.
+const QUEUED_LIVE: u8 = 8;
 /// The remaining bits count the cursor's entries in the scheduler's queue of chunks.
-const ONE_CHUNK: u8 = 8;
+const ONE_CHUNK: u8 = 16;
 const CHUNK_COUNT_MASK: u8 = !(ONE_CHUNK - 1);
 
 #[derive(Debug, Default)]
@@ -43,10 +45,23 @@ impl CursorFlags {
         self.0[entry.index()] & STEADY != 0
     }
 
+    /// Returns whether a live record needs nothing of the cursor but these flags.
+    #[inline]
+    pub fn is_live(&self, entry: EntryId) -> bool {
+        self.0[entry.index()] & (STEADY | QUEUED_LIVE) != 0
+    }
+
+    /// Follows [`Self::mark_queued`] for a live stream that is not paused. It lasts until [`Self::set_steady`].
+    #[inline]
+    pub fn mark_queued_live(&mut self, entry: EntryId) {
+        self.0[entry.index()] |= QUEUED_LIVE;
+    }
+
+    /// Follows each turn of a cursor, and each change.
     #[inline]
     pub fn set_steady(&mut self, entry: EntryId, is_steady: bool) {
         let flags = &mut self.0[entry.index()];
-        *flags = (*flags & !STEADY) | (STEADY * u8::from(is_steady));
+        *flags = (*flags & !(STEADY | QUEUED_LIVE)) | (STEADY * u8::from(is_steady));
     }
 
     /// Returns whether the cursor was in no queue of cursors.

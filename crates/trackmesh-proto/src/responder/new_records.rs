@@ -81,10 +81,10 @@ impl Responder {
         self.scheduler.flags.prefetch(entry);
     }
 
-    /// Queues the cursor of the track of `records`, if it needs them. It does not load a steady cursor.
+    /// Queues the cursor of the track of `records`, if it needs them. It does not load a steady cursor, or a starved one twice.
     #[inline]
     pub fn handle_records(&mut self, context: &mut Context, entry: EntryId, records: &NewRecords) {
-        if self.scheduler.flags.is_steady(entry) && !(records.is_repair || records.has_new_rate) {
+        if self.scheduler.flags.is_live(entry) && !(records.is_repair || records.has_new_rate) {
             self.scheduler.backlog_trend.add_arrival(records.payload_bytes + records.frame_count);
             self.scheduler.push_live(entry, records.chunk);
             self.schedule_flush(context, Class::Live, records);
@@ -105,6 +105,14 @@ impl Responder {
             }
             let class = cursor.get_send_class(records.is_repair);
             self.scheduler.push(class, entry);
+            // In an overload, most records are for cursors that have had no turn since they joined.
+            if self.scheduler.has_ranked_cursors()
+                && cursor.state != CursorState::Paused
+                && cursor.routes.has_live_stream()
+                && cursor.next_seq < records.end
+            {
+                self.scheduler.flags.mark_queued_live(entry);
+            }
             self.schedule_flush(context, class, records);
         }
     }

@@ -2,11 +2,14 @@
 //!
 //! This happens in an overload, so the tracks share one message, and the write of the session's records.
 
+use smallvec::SmallVec;
+
 use super::Responder;
 use crate::batch::Batch;
 use crate::budget::Work;
+use crate::cache::prefetch;
 use crate::context::Context;
-use crate::store::TrackStore;
+use crate::store::{PREFETCH_LENGTH, TrackStore};
 use crate::wire::{Chunk, Overdue, SessionMessage};
 use crate::{Alias, Scope};
 
@@ -42,16 +45,29 @@ impl Responder {
     }
 
     fn queue_starved_cursors(&mut self, context: &mut Context, store: &TrackStore) {
-        while context.budget.has_capacity()
-            && let Some(entry) = self.scheduler.poll_starved(context.now)
-        {
-            context.budget.spend(Work::Visit, 1);
-            let (cursor, now) = (&self.cursors[entry], context.now);
-            let track = &store[cursor.track];
-            let wait = track.estimate_wait(now, cursor.next_seq).min(now.duration_since(cursor.changed_at));
-            let delay = track.queue_delay.saturating_add(Chunk::encode_delay(wait));
-            for scope in cursor.routes.iter_live_scopes() {
-                insert_max_delay(&mut self.overdue_routes, (scope, track.alias), delay);
+        let now = context.now;
+        while context.budget.has_capacity() {
+            let entries = self.scheduler.poll_starved(now);
+            if entries.is_empty() {
+                return;
+            }
+            context.budget.spend(Work::Visit, entries.len());
+            entries.iter().for_each(|entry| self.cursors.prefetch(*entry));
+            // A cursor that has been parked keeps its rank until its turn.
+            let cursors = entries.iter().map(|entry| &self.cursors[*entry]);
+            let cursors = SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(
+                cursors.filter(|cursor| cursor.routes.has_live_stream()),
+            );
+            cursors.iter().for_each(|cursor| prefetch(&store[cursor.track]));
+            cursors.iter().for_each(|cursor| store[cursor.track].log.prefetch_list());
+            // In a loop that does nothing else, the misses of several logs overlap.
+            let waits = cursors.iter().map(|cursor| store[cursor.track].estimate_wait(now, cursor.next_seq));
+            for (cursor, wait) in cursors.iter().zip(SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(waits)) {
+                let (track, wait) = (&store[cursor.track], wait.min(now.duration_since(cursor.changed_at)));
+                let delay = track.queue_delay.saturating_add(Chunk::encode_delay(wait));
+                for scope in cursor.routes.iter_live_scopes() {
+                    insert_max_delay(&mut self.overdue_routes, (scope, track.alias), delay);
+                }
             }
         }
     }

@@ -11,9 +11,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::backlog_trend::BacklogTrend;
 use super::cursor_flags::CursorFlags;
-use crate::store::EntryId;
+use crate::store::{EntryId, PREFETCH_LENGTH};
 
 /// A session that has had a backlog for this long may rank its cursors.
 const RANKING_DELAY: Duration = Duration::from_millis(50);
@@ -328,16 +330,19 @@ impl Scheduler {
         !self.by_ticket.is_empty()
     }
 
-    /// Returns the next ranked cursor that has waited for [`STARVATION_INTERVAL`]. Each is returned once in that time.
-    pub fn poll_starved(&mut self, now: Timestamp) -> Option<EntryId> {
+    /// Returns the next ranked cursors that have waited for [`STARVATION_INTERVAL`]. Each is returned once in that time.
+    pub fn poll_starved(&mut self, now: Timestamp) -> SmallVec<[EntryId; PREFETCH_LENGTH]> {
         let scan = &mut self.starvation_scan;
         if scan.remaining_tickets.is_empty() && now >= scan.started_at + STARVATION_INTERVAL {
             let remaining_tickets = 0..scan.ticket_count + 1;
             *scan = StarvationScan { started_at: now, ticket_count: self.ticket_count, remaining_tickets };
         }
-        let next = self.by_ticket.range(scan.remaining_tickets.clone()).next();
-        scan.remaining_tickets.start = next.map_or(scan.remaining_tickets.end, |(ticket, _)| ticket + 1);
-        next.map(|(_, (_, entry))| *entry)
+        let mut cursors = self.by_ticket.range(scan.remaining_tickets.clone());
+        let entries =
+            cursors.by_ref().take(PREFETCH_LENGTH.min(SLICE_LENGTH)).map(|(_, (_, entry))| *entry).collect();
+        scan.remaining_tickets.start =
+            cursors.next().map_or(scan.remaining_tickets.end, |(ticket, _)| *ticket);
+        entries
     }
 
     /// Follows a batch that has left records queued. `sent_size` is that of [`BacklogTrend::update`].
