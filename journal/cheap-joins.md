@@ -44,6 +44,8 @@ announcing and withdrawing 4.7%, and copying open groups 6.4%. Huge pages alone 
 **The next step** is one trie of paths for the relay, with integer node ids. A node would hold its tracks, its client demand and its sessions, and a session one hash entry for each prefix, with its synced flag and request time.
 One walk would then replace six searches. `PrefixSet` is in the public API and is named in 43 files of the protocol crate, so that is a day's work. [Workers](worker-responders.md) gain more.
 
+[Later measurements](join-searches.md) tried inline paths, and found that no part is large enough for that trie to gain much.
+
 ## A large join beside small ones
 
 Widening to 100,000 tracks on a 200 Mbit/s, 100 ms link raised small joins from 100 ms to a p99 of 520 to 680 ms. The first guess was the queue of first frames, but the first join of those tracks gave only 130 ms.

@@ -82,6 +82,29 @@ With 10% steal time, an intermediate version that otherwise gave 10.5 ms in the 
 
 The random simulator has few tracks, so 8,000 seeds were also run with slices and probes of 2. All passed.
 
+## A regression: one poll of the sockets in each round
+
+After the I/O threads were rewritten, the p99 was 32, 32 and 19 ms against 18, 12 and 19 for `a244c1b`, alternately on a quiet 32-core machine. On a busy one, both gave 20 to 35 ms, and mixing
+old and new relays and replayers showed nothing. Timestamps for each edit put the increase between the client's write and the relay's read: 9 to 24 ms for the slowest 2%, against 3 to 9.
+A profile of only those intervals showed the edge handling its publisher's burst of 27,000 announcements.
+
+The first guess was one work budget for each TLS record, but a read is one call. The old driver polled its sockets after any task of 0.5 ms, and the new one once in a round of input, timers and output.
+A late call of the timers gets up to six budgets for each queue, a new track costs over twice its counted work, and each long call makes the next one late.
+
+| Option | Result |
+|---|---|
+| Call the timers repeatedly, with one budget each | Not kept. Input yields to route changes for a number of slices, which would pass with no output between them. |
+| Count more work for a new track | Not built. It corrects one estimate, on one processor. |
+| **The driver scales the budget by the last call's duration**, toward 1 to 2 ms | Chosen |
+
+| On that machine, with worker threads | Marker p99, ms | From the write to the read, slowest 2% |
+|---|---|---|
+| Without the scaling | 11.0, 11.3, 11.5 | 5.1, 4.9, 5.0 |
+| With it | 10.5, 7.3, 7.7 | 31.5, 2.4, 2.4 |
+
+Its first run had one pause of 244 ms, which is not diagnosed; the hypervisor took 1.4 s during that run and the benchmark after it. Most of the regression had already gone with the worker threads' driver.
+Those builds took 40 to 44 s of relay CPU, where the earlier runs took 26 to 36 s. T3's 5 ms is still missed.
+
 ## Still open
 
 These still visit every track of a prefix in one call, at about 0.2 µs each: a relay's cut as the

@@ -43,6 +43,8 @@ which loads the entry's tag and so waited for the miss. `TrackMap` now has its o
 
 ## Ranking
 
+[Ranking in rounds](late-ranking.md) has replaced this rule.
+
 Priorities matter when the link is the limit. A relay that is short of CPU, on a link with no measured delay, now serves cursors in round-robin order until the lag is 500 ms.
 It must rank in the end, because `OVERDUE` for a starved track comes from the ranked cursors. This rule was not measured on T18, and has no test of its own.
 
