@@ -100,6 +100,16 @@ fn full_relay_admits_only_those_who_resume_without_a_fallback() {
 }
 
 #[test]
+fn saturated_relay_admits_three_quarters_of_its_capacity() {
+    let mut model = Model::new(1_000_000_000, 1.0);
+    // They have resumed, and their backlog takes all the time.
+    model.add_subscribers(2_000, VIDEO_RATE, State::New { is_resuming: true, has_fallback: false });
+    model.run_samples(40);
+    (0..400).for_each(|index| model.admission.close_session(Slot(index)));
+    assert_eq!(model.add_subscribers(10, VIDEO_RATE, NEW), 0);
+}
+
+#[test]
 fn measured_throughput_replaces_the_estimate() {
     let mut model = Model::new(1_000_000_000, 0.0);
     model.add_subscribers(1, VIDEO_RATE, NEW);
