@@ -263,7 +263,7 @@ impl Forwarder {
                 RequesterEvent::EditApplied { scope } => {
                     // The uncovered routes are pending downstream (E7).
                     self.advance_parking(context, slot);
-                    if self.inbound_state.upstreams.get_interest(slot).has_deferred_changes() {
+                    if self.inbound_state.upstreams.get_interest(slot).has_large_changes() {
                         context.urgent.push(slot);
                     }
                     self.advance_handover(context, scope);

@@ -236,10 +236,6 @@ impl UpstreamSelector {
         unanswered_count: usize,
     ) -> Option<Edit> {
         let interest = &mut self.interests[slot];
-        if interest.try_defer_changes(context.local_health.has_shortage_since(context.now), unanswered_count)
-        {
-            return None;
-        }
         let mut edit = interest.build_small_edit(context, demand).or_else(|| {
             (!interest.is_congested(unanswered_count)).then(|| interest.build_large_edit(context, demand))?
         })?;

@@ -34,8 +34,6 @@ pub(in crate::relay) struct SessionInterest {
     requested: InterestSet,
     /// The prefixes within which `requested` may be outdated.
     changed_prefixes: BTreeSet<(Scope, Prefix)>,
-    /// While small changes wait for markers, the newer ones. They follow all of `changed_prefixes`, so that none starves.
-    later_prefixes: Option<BTreeSet<(Scope, Prefix)>>,
     /// Those with too many prefixes for one slice. They wait for the others.
     large_prefixes: BTreeSet<(Scope, Prefix)>,
     large_diff: Option<Box<Diff>>,
@@ -60,23 +58,11 @@ impl SessionInterest {
 
     /// Returns whether bulk changes must wait, if sent edits have `unanswered_count` prefixes.
     pub fn is_congested(&self, unanswered_count: usize) -> bool {
-        let later_count = self.later_prefixes.as_ref().map_or(0, BTreeSet::len);
-        self.changed_prefixes.len() + later_count + unanswered_count >= WINDOW_PREFIX_COUNT
+        self.changed_prefixes.len() + unanswered_count >= WINDOW_PREFIX_COUNT
     }
 
-    /// Returns whether small changes must wait too. A relay without the CPU to read its answers would otherwise request
-    /// ever more, until each prefix is removed before its answer (`journal/join-searches.md`).
-    pub(super) fn try_defer_changes(&mut self, is_short_of_cpu: bool, unanswered_count: usize) -> bool {
-        let is_deferred = is_short_of_cpu && unanswered_count >= WINDOW_PREFIX_COUNT;
-        if is_deferred {
-            self.later_prefixes.get_or_insert_default();
-        }
-        is_deferred
-    }
-
-    /// Returns whether some changes may wait for a marker.
-    pub fn has_deferred_changes(&self) -> bool {
-        self.large_diff.is_some() || !self.large_prefixes.is_empty() || self.later_prefixes.is_some()
+    pub fn has_large_changes(&self) -> bool {
+        self.large_diff.is_some() || !self.large_prefixes.is_empty()
     }
 
     pub(super) fn set_max_prefixes(&mut self, max_prefixes: usize) {
@@ -123,12 +109,8 @@ impl SessionInterest {
             || self.requested.get(scope).iter_within(prefix).next().is_some()
             || self.is_locked(&key)
         {
-            return match &mut self.later_prefixes {
-                Some(later_prefixes) => !self.changed_prefixes.contains(&key) && later_prefixes.insert(key),
-                None => self.changed_prefixes.insert(key),
-            };
+            return self.changed_prefixes.insert(key);
         }
-        self.later_prefixes.iter_mut().for_each(|later_prefixes| _ = later_prefixes.remove(&key));
         self.changed_prefixes.remove(&key);
         false
     }
@@ -141,9 +123,6 @@ impl SessionInterest {
 
     /// Builds an edit from the small changes of one origin, until the work budget is spent. It may be empty.
     pub(super) fn build_small_edit(&mut self, context: &mut Context, demand: &Demand) -> Option<Edit> {
-        if self.changed_prefixes.is_empty() {
-            self.changed_prefixes = self.later_prefixes.take()?;
-        }
         let scope = self.changed_prefixes.first()?.0;
         let mut edit = Edit::new(scope);
         while context.budget.has_capacity() && self.changed_prefixes.first().is_some_and(|key| key.0 == scope)
@@ -231,7 +210,6 @@ impl SessionInterest {
 
     pub(super) fn free(self, context: &mut Context) {
         context.free_in_slices(self.requested.into_prefixes());
-        context.free_in_slices(self.later_prefixes.into_iter().flatten());
         context.free_in_slices(self.changed_prefixes.into_iter().chain(self.large_prefixes));
     }
 }

@@ -67,7 +67,6 @@ fn check_random_changes(seed: u64, paths: &[Path]) {
             10..30 => model.toggle_demand(scope, &paths[rng.usize(..paths.len())]),
             // The sets are too small for a key to be large by its size.
             30..38 => model.interest.large_prefixes.append(&mut model.interest.changed_prefixes),
-            38..40 => assert!(model.interest.try_defer_changes(true, WINDOW_PREFIX_COUNT)),
             _ if model.apply_next_edit(rng.usize(1..8)).is_none() && step >= 300 => break,
             _ => {}
         }
@@ -111,22 +110,4 @@ fn independent_prefixes_leave_in_bounded_edits_wherever_a_budget_ends() {
         assert_eq!(edit_lengths.iter().sum::<usize>(), prefix_count);
         assert!(edit_lengths.iter().all(|length| *length <= SLICE_LENGTH), "{edit_lengths:?}");
     }
-}
-
-#[test]
-fn deferred_changes_cancel_out_and_leave_oldest_first() {
-    let (mut model, scope) = (Model::new(), ORIGINS[0]);
-    let [older, newer, cancelled] = ["/c", "/a", "/b"].map(|text| text.parse().unwrap());
-    model.set_mode(scope, Some(Mode::Current));
-    model.toggle_demand(scope, &older);
-    assert!(!model.interest.try_defer_changes(false, WINDOW_PREFIX_COUNT));
-    assert!(!model.interest.try_defer_changes(true, WINDOW_PREFIX_COUNT - 1));
-    assert!(model.interest.try_defer_changes(true, WINDOW_PREFIX_COUNT));
-    [&cancelled, &newer, &cancelled].into_iter().for_each(|prefix| model.toggle_demand(scope, prefix));
-    assert!(model.interest.has_deferred_changes());
-
-    assert_eq!(model.apply_next_edit(SLICE_LENGTH), Some(1));
-    assert!(model.applied.get(scope).contains(&older));
-    assert_eq!([(); 2].map(|()| model.apply_next_edit(SLICE_LENGTH)), [Some(1), None]);
-    assert!(model.applied.get(scope).contains(&newer) && !model.interest.has_deferred_changes());
 }
