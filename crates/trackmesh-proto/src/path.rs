@@ -5,10 +5,10 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
+use arcstr::ArcStr;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::Scope;
-use crate::collections::InlineText;
 use crate::limits::{MAX_PATH_BYTES, MAX_PATH_DEPTH};
 
 /// `/`, or an absolute path of non-empty segments in Unicode NFC. Only parsing constructs one.
@@ -16,7 +16,7 @@ use crate::limits::{MAX_PATH_BYTES, MAX_PATH_DEPTH};
 /// The text is stored with a trailing slash. A byte prefix is then a whole-segment prefix, and a
 /// path sorts directly before its descendants. That order differs from the order of `as_str`.
 #[derive(Clone, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub struct Path(InlineText);
+pub struct Path(ArcStr);
 
 /// A path that selects itself and all its descendants.
 pub type Prefix = Path;
@@ -49,12 +49,21 @@ pub enum PathError {
 impl Path {
     /// Returns `/`, which contains every path.
     pub fn root() -> Self {
-        Self::from_parts(["/"])
+        Self(arcstr::literal!("/"))
     }
 
+    /// Returns the concatenation of `parts`, with one allocation.
     #[inline]
     fn from_parts<const N: usize>(parts: [&str; N]) -> Self {
-        Self(InlineText::from_parts(parts))
+        let key = ArcStr::init_with(parts.iter().map(|part| part.len()).sum(), |mut bytes| {
+            for part in parts {
+                bytes
+                    .split_off_mut(..part.len())
+                    .expect("the length is the sum")
+                    .copy_from_slice(part.as_bytes());
+            }
+        });
+        Self(key.expect("each part is UTF-8"))
     }
 
     pub fn is_root(&self) -> bool {
@@ -83,7 +92,7 @@ impl Path {
 
     /// Returns the ancestor with `depth` segments, or this path if it has no more than `depth`.
     pub fn truncate(&self, depth: usize) -> Self {
-        self.ancestor_keys().nth(depth).map_or_else(|| self.clone(), |key| Self::from_parts([key]))
+        self.ancestor_keys().nth(depth).map_or_else(|| self.clone(), |key| Self(key.into()))
     }
 
     /// Returns the longest prefix that contains both paths.

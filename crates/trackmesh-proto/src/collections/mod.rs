@@ -1,12 +1,10 @@
 //! Containers that keep the memory of a route small, and its cost independent of a peer's choices.
 
 mod compact_list;
-mod inline_text;
 mod prefix_index;
 mod sharded;
 
 pub(crate) use self::compact_list::CompactList;
-pub(crate) use self::inline_text::InlineText;
 pub(crate) use self::prefix_index::PrefixIndex;
 pub(crate) use self::sharded::{ShardedMap, ShardedTable};
 
