@@ -55,11 +55,30 @@ A track is visited five times: announced, parked, expired, withdrawn and removed
 
 `benches/cold_joins.rs` links an origin, a hub and an edge. On a busy machine, a cold join of one track among 50,000 took 12, 38 and 56 µs there, before the last change. The track index is the largest part, with 10%.
 
-Above an edge's or a hub's capacity, joins that complete can fall far below it. In one run with 20,000 a second on a busy host, about a tenth did: edits wait in order, so each is replaced before its answer.
-In the simulator, none completes at 1.4 times the capacity. A window on a link's unanswered small edits would let the edge cancel them for free, but it would also slow each failover on a long link. It is not built.
+### Above capacity
+
+Edits wait in order, so above an edge's or a hub's capacity most joins are replaced before their answer. In the simulator, none completes at 1.4 times the capacity.
+These are single runs on a busy machine, whose speed varied by a factor of two: 20,000 cold joins a second are offered to a 2-core edge behind a 1-core hub, each held for 0.5 s.
+
+| Series | Build | Joins with a frame, of 100,000 | Delivery p99 of a viewer with no edit, ms | Hub, cores |
+|---|---|--:|--:|--:|
+| 1 | `7183802b`, with the host at its fastest | 85,800 | 120 | 0.70 |
+| 2 | `7183802b` | 40,200 | 420 | 0.44 |
+| | With worker threads | 12,900 | 3,400 | 0.99 |
+| 3 | With worker threads and a window | 8,400 | 1,100 | 0.46 |
+| 4 | `threads = 1` | 70,100 | 340 | 0.76 |
+| | `threads = 1` and a window | 49,200 | 310 | 0.69 |
+| | With worker threads | 46,800 | 620 | 0.76 |
+| | With worker threads and a window | 34,400 | 450 | 0.49 |
+
+**Worker threads make this case worse, and that is not fixed.** They answer every edit at once, so all of them reach the core and the hub. By reading, the core decodes the upstream's announcements only in exclusive sections,
+which take at most half of the time and serve the workers' requests first. The next step is to keep sessions on the core while the sections, and not the workers, are the limit.
+
+The window let a relay that is short of CPU keep at most 4,096 prefixes unanswered, so that later changes could cancel out. It bounds the delay, but completes fewer joins, presumably because a change then spends most of its 0.5 s
+waiting for its turn. "Defer small edits while a saturated relay has many unanswered" has it, and the next commit removes it. Sending the newest changes first was not tried.
 
 ## A large listing beside small joins
 
-Widening to 100,000 tracks on a 200 Mbit/s, 100 ms link still raises small joins from 100 ms to a p99 of 300. `ss` shows why. The connection's BBR is in its start-up phase, with a window of 7 MB and an estimate of 121 Mbit/s.
+Widening to 100,000 tracks on a 200 Mbit/s, 100 ms link still raises small joins from 100 ms to a p99 of 300 to 360. `ss` shows why. The connection's BBR is in its start-up phase, with a window of 7 MB and an estimate of 121 Mbit/s.
 It sends 4 MB of announcements in 140 ms, overflows the link's queue of 50 ms, and retransmits 0.9 MB. Everything behind the loss waits for two round trips.
 The first join of those tracks costs only 30 ms, because the window is still small. No order of messages can help: the fix is to limit the growth of the sending rate to about 1.5 times in a round trip, in the transport.

@@ -41,11 +41,20 @@ The simulator now charges 2 µs for a ranked turn. In `overload_collapses`, a hu
 **A session that is behind still costs more for each frame**, about twice. It makes up for some of that with fewer and larger writes. The rest is reading logs that have left the CPU cache, and `OVERDUE` (6% of the hub).
 Edits are not limited either, so the share of the CPU that is left for frames falls as viewers are added.
 
+**With worker threads, T16 is still missed.** On 8 cores of a quiet machine, a hub that passed 25,000 viewers with 11.9 million frames a second sent 1.6 million to 100,000 viewers. In a second run, the first 25,000 arrived
+within a second, and it did not recover: it sent 5.7 million, and 4.6 million to 60,000. At 100,000, the scan for `OVERDUE` took about 12% of the CPU, records for cursors that had had no turn 6%, and waiting for the lock 13%.
+Most of the rest was edits and joins, whose tracks were left again before they were served.
+
+The scan now skips parked cursors and prefetches in batches, and a starved cursor is not loaded for each record. That took 6 to 7% off `hub viewers=25000 output_mb=300`, on four cores that both builds shared; the real hub was not run again.
+The cause that remains is that shares are in bytes and budgets: one batch may spend a millisecond on routes and notices, and a tenth of that on frames. Dividing a saturated thread's *time*, and answering several edits of a session with one listing, are the next steps.
+
+With video, a 1-core hub that was offered 19.2 Gbit/s for 10 s sent 10 to 13, lost nothing, and recovered in 8 s at 15 Gbit/s (one run).
+
 ## The other charged scenarios
 
 | Scenario | With its defect restored |
 |---|---|
-| A pause during a storm of cold joins | If each marker releases every listing, 3,400 joins are replaced before their answer, against 1,400. The bound is 2,500. |
+| A pause during a storm of cold joins | If each marker releases every listing, 3,400 joins are replaced before their answer, against 1,400. The bound of 2,500 was set from those two runs. |
 | A break that exceeds the caches, with a charged origin | It passes without the amortised eviction, which only the uncharged case's count of visits detects. The collapse's last cause was in the driver. |
 
 A first version of the hub's scenario added sessions in place of tracks. It measured their heartbeats, and the simulator's rule of one read for each socket and iteration, which starves a lone publisher.
