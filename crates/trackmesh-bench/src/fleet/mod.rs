@@ -13,7 +13,7 @@ use files::RelayFiles;
 use nix::sys::signal::Signal;
 use nix::sys::wait::WaitStatus;
 use nix::unistd::Pid;
-use throttle::{FAULT_PERIOD, STARVED_PERIOD, STARVED_RUN_PERCENT, Throttle};
+use throttle::{FAULT_PERIOD, STARVED_RUN_PERCENT, Throttle, compute_starved_period};
 use trackmesh_checker::RelayCrash;
 use trackmesh_trace::{Fault, to_milliseconds};
 
@@ -186,7 +186,7 @@ impl<'a> Fleet<'a> {
             |relay_count| (relay_count * usize::from(self.shard.options.starved_percent) + 90) / 100;
         let is_starved = count_starved(relay + 1) > count_starved(relay);
         let throttle = is_starved
-            .then(|| Throttle::start(child.pid(), STARVED_PERIOD, STARVED_RUN_PERCENT))
+            .then(|| Throttle::start(child.pid(), compute_starved_period(relay), STARVED_RUN_PERCENT))
             .transpose()?;
         let state = ProcessState::Running;
         self.processes.insert(

@@ -10,9 +10,13 @@ use nix::unistd::Pid;
 
 /// Too short for a neighbour's failure detector to suspect the process.
 pub(super) const FAULT_PERIOD: Duration = Duration::from_millis(50);
-/// With [`STARVED_RUN_PERCENT`], input waits for 35 ms on average, as on a shared host that loses half of its CPU time.
-pub(super) const STARVED_PERIOD: Duration = Duration::from_millis(193);
+/// In a period of 200 ms, input then waits for 36 ms on average, as on a shared host that loses half of its CPU time.
 pub(super) const STARVED_RUN_PERCENT: u8 = 40;
+
+/// Returns 180 to 220 ms. With one period for all relays, their phases at the start would decide a whole run.
+pub(super) fn compute_starved_period(relay: usize) -> Duration {
+    Duration::from_millis(180 + relay as u64 * 17 % 41)
+}
 
 /// Alternates SIGSTOP and SIGCONT until it is dropped. It must be
 /// dropped before the process is reaped, because the kernel may then reuse the pid.

@@ -62,7 +62,7 @@ pub struct RelayArgs {
     /// A relay configuration with settings for every relay, such as `threads` or `[timers]`
     #[arg(long, value_name = "FILE")]
     relay_config: Option<PathBuf>,
-    /// Stop this share of the relays for 116 ms of every 193, as a shared host does. It excuses no violation
+    /// Stop this share of the relays for about 120 ms of every 200, as a shared host does. It excuses no violation
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
     starve_relays: u8,
 }
