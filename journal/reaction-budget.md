@@ -89,13 +89,13 @@ The edges leave a throttled hub within 2.2 s, against 2.4 s before.
 
 1. **Edges on a busy host do not move at all.** In T18 an edge runs for about 7% of the time and waits for about 17%, by the host's totals. That counts as a shortage, so it leaves no hub, and an idle hub is no target.
    The threshold should be 40% while the cores that the process may use have idle time, and 10% otherwise. That needs the idle time of the affinity mask, in the simulator too.
-2. `SEEK`, recall retries and reconnects take no tokens. None dominated any run here, but the full-size run with every relay an origin had 2.3 million `SEEK`s.
+2. `SEEK`, recall retries and reconnects take no tokens. None dominated any run here, but the full-size run with every relay an origin had 2.3 million `SEEK`s. A later run on 250 hosts had 24,000 in 13 s.
 3. A reader that waits for the restart of its other hub still sets penalties, which can promote edges (R11).
 
 ## A moved route
 
 `cargo bench -p trackmesh-proto --bench hub -- relays=1 failover=1 edits=0 fps=3` moves 122,000 routes to a hub from 400 neighbours. Each took **2.7 and 3.0 µs** in two runs on a busy machine, against T4's 2.
-Nothing here made it cheaper. The profile is flat: range searches in B-trees of paths take about 20%, the allocator 15%, and the table of resume cursors about 10%.
+Nothing here made it cheaper; [a later change](restart-waves.md#what-was-tried) did. The profile was flat: range searches in B-trees of paths take about 20%, the allocator 15%, and the table of resume cursors about 10%.
 
 "Under 1% of the resume cursors are used" was an error of the counter. It omitted the required cursors, which set the start of the stream before they are compared with it.
 With those, 124,000 of the 147,000 cursors of a real crash and return were used. Without faults nearly none is, but those are about 600 a second, and P6 needs them for long groups.

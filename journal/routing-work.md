@@ -28,14 +28,36 @@ The allocator dominates this measurement, because 10,000 relays share one heap. 
 With jemalloc, calls of 5 to 10 ms were its `madvise`. The table is with jemalloc preloaded, and `MALLOC_CONF=dirty_decay_ms:-1,muzzy_decay_ms:-1`.
 Logging the times of long calls and matching them with `perf record -k CLOCK_MONOTONIC` showed that, and one real cause: each new link looked up every origin's history in the router.
 
-Known calls that still grow with the table:
+Three more calls grew with the table, and no longer do:
 
-- A new neighbour from another partition gets one `EXPIRY` for each origin that is older than `tombstone_duration`. The example's origins are younger.
-- The first use of a class copies every origin's upstream, and R9's first split adds 15 classes. Classes are never removed, and each origin's change visits all of them.
-  The fix is to create a scope's upstream with its first demand and remove it with its last, and to answer other lookups from the origin's next hop. Not built.
-- `SharedClaims` visits all of an origin's claims at each change. That is at most 1,024, and is charged to the budget.
+- A new neighbour from another partition gets one `EXPIRY` for each origin that is older than `tombstone_duration`. They are now written within the budget.
+  The example has such origins with `--tombstone-duration 11`.
+- The first use of a class copied every origin's upstream, and R9's first split adds 15 classes. A scope now gets its upstream with its first demand, and follows the origin's next hop until then.
+- `SharedClaims` visited all of an origin's claims at each change, and now visits only the new ones.
 
 Appended claims, origins with the same relay id, and the new claims that announcements wait for now cost only what changes. Their gains were not measured separately.
+
+## Charged computation
+
+```sh
+cargo run --profile sim -p trackmesh-sim --example control_plane -- --relays 10000 --origins 10000 --hubs 4 --tracks 1000000 \
+    --tombstone-duration 11 --events hub-crash,hub-restart,core-crash,region-crash --charge
+```
+
+With `--charge`, every frame arrived, no gap was reported, and all sessions agreed. The budget counted an origin's change at less than the 6 µs that it takes in this table, so `9562d35` charges more and selects a path with less work.
+One run each, on a busy machine:
+
+| | Charged, before `9562d35`: last frame, ms | Longest call, ms | Uncharged, with it: longest call, ms | Calls over 2 ms |
+|---|--:|--:|--:|--:|
+| Cold start | 1,095 | 6.1 | 2.7 | 17 |
+| Hub crash | 296 | 2.1 | 1.6 | 0 |
+| Hub restart | 173 | 6.3 | 2.2 | 1 |
+| Core crash | 386 | 5.6 | 1.7 | 0 |
+| Region crash | 197 | 9.2 | 2.1 | 1 |
+
+**The 2 ms is still missed.** The charged calls are longer because a late `handle_timeout` gets up to six budgets. The charged run was not repeated with `9562d35`.
+
+The sweep of each second, the checks of previous upstreams and the snapshot of an id conflict are unchanged, and still grow with the table.
 
 ## Hold-down
 

@@ -188,6 +188,6 @@ The snapshot flood takes 23 to 24 s of relay CPU against 21 to 22, with a delive
 | The whole run | 336; 270 | | | |
 
 Averaged over the waves, no thread is busy, and the slowest 1% of joins have their marker within 2 ms and then wait 550 ms for a frame, about as long as a relay is down.
-So the rest of T18 may be waiting for a path or a dial, or bursts that the average hides. Join timing by hop would tell which.
-The stall of 25 s is the maximum of `interruption_ms` in both, while no frame was over 1.7 s late. Idle tracks, whose interruption no frame ends, would explain it; I did not check that.
+So the rest of T18 may be waiting for a path or a dial, or bursts that the average hides. Join timing by hop [showed that it is bursts](restart-waves.md).
+The stall of 25 s is the maximum of `interruption_ms` in both, while no frame was over 1.7 s late. It was the frame interval of the sparsest tracks.
 The phase table counts this trace's hubs as edges.
