@@ -112,3 +112,13 @@ The simulator replayed the first 7 s of that trace, with 2,000 relays, one track
 The first version postponed the move by 60 s. That broke T14's steady split, which allows no later change.
 
 The same runs had 11 findings of `stale_interest` at rest. Six of the named links were checked: each changed state between the samples, and five agreed in the last. So those were probably removals of a move in flight, over two samples that are 300 ms apart.
+
+## Stale interest at the end of a cup final
+
+`bench generate cup-final --viewers 11000` on 8 busy cores ended with `stale_interest` between relays in 2 of 10 replays, with 16 and 111 entries and no other violation. Three with 4,000 viewers had none.
+The hub restarts at 28.3 s, and the last sample of sessions is at about 35.5 s. `upstream_rebalances_total`, polled in seven runs, shows that the edges of other regions return to the restarted path at any time from 32 s to after 36 s.
+In the failing one of those, they returned from 35.1 to 36.2 s. The entries that the reports list are each of one origin.
+
+So the findings are probably the removals of a move in flight. A replay with several shards samples at fixed times and counts a finding of its last sample alone, whereas one shard repeats until the sessions agree.
+**What delays the return was not confirmed.** R12 defers it by 2.5 s after each report of a saturated hub, but no counter shows that. Neither the product nor the checker was changed.
+The next step is a counter for deferred returns, and then either a bound on the deferral or a last round that confirms a finding with a second sample.
