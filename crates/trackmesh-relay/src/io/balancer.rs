@@ -24,6 +24,8 @@ const MAX_HALVED_LOAD: f64 = 0.5;
 const SATURATED_LOAD: f64 = 0.9;
 /// Their number then rises to at least this. A session moves cheaply only before a crowd's joins.
 const SATURATED_THREAD_COUNT: usize = 8;
+/// They rise no further while the protocol thread runs for less of its busy time. Each preempted thread delays a section.
+const MIN_RUN_RATIO: f64 = 0.85;
 /// The protocol thread gets this much less, because its delay is that of all threads.
 const PROTOCOL_RESERVE: f64 = 0.05;
 /// Queued output that takes this long counts as a further load of 1, which distinguishes saturated threads.
@@ -106,6 +108,12 @@ impl Balancer {
         self.thread_count
     }
 
+    /// Returns whether the further threads that are in use hardly sleep.
+    pub fn is_saturated(&self) -> bool {
+        let loads = self.workers.iter().take(self.thread_count).skip(1).map(|load| load.busy_load);
+        loads.sum::<f64>() > SATURATED_LOAD * (self.thread_count - 1) as f64
+    }
+
     /// Follows a failure to start more than `thread_count` threads. The next sample may ask for them again.
     pub fn limit_thread_count(&mut self, thread_count: usize) {
         self.thread_count = self.thread_count.min(thread_count);
@@ -183,8 +191,17 @@ impl Balancer {
             }
             _ => total_load >= STOP_LOAD,
         };
+        let is_contended =
+            self.protocol_cpu_load < MIN_RUN_RATIO * (self.serial_load + self.workers[0].busy_load);
         match self.thread_count {
             _ if !needs_workers => 1,
+            count
+                if count >= SATURATED_THREAD_COUNT
+                    && is_contended
+                    && total_load >= MAX_HALVED_LOAD * (count / 2) as f64 =>
+            {
+                count
+            }
             count if is_saturated => (2 * count).max(SATURATED_THREAD_COUNT),
             count if count == 1 || total_load > MAX_THREAD_LOAD * count as f64 => 2 * count,
             count if total_load < MAX_HALVED_LOAD * (count / 2) as f64 => count.div_ceil(2).max(2),
@@ -327,6 +344,15 @@ mod tests {
             assert_eq!(model.run_load(10_000, 0.4, session_load), 0);
             model.run_load(3_000, 0.1, 0.1);
             assert_eq!(model.balancer.get_thread_count(), 1);
+        }
+    }
+
+    #[test]
+    fn threads_that_wait_for_cores_stop_doubling() {
+        for (run_ratio, expected_thread_count) in [(1.0, 32), (0.6, SATURATED_THREAD_COUNT)] {
+            let mut model = Model { run_ratio, ..Model::new(32) };
+            model.run_load(3_000, 0.2, 20.0);
+            assert_eq!(model.balancer.get_thread_count(), expected_thread_count);
         }
     }
 

@@ -23,6 +23,9 @@ use super::worker_pool::WorkerPool;
 const MIN_SECTION_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_SECTION_INTERVAL: Duration = Duration::from_millis(4);
 const INTERVAL_PER_WAIT: u32 = 40;
+/// Saturated workers are behind anyway, so the interval grows further to keep the waits to a small share of their time.
+const MAX_SATURATED_INTERVAL: Duration = Duration::from_millis(20);
+const SATURATED_INTERVAL_PER_WAIT: u32 = 15;
 /// Suppliers with a backlog get this time in each step, and worker 0 about half as much.
 const MAX_SUPPLIER_DURATION: Duration = Duration::from_millis(2);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(200);
@@ -52,6 +55,8 @@ struct SectionSchedule {
     last_ended_at: Timestamp,
     /// Since when the lock has been unavailable.
     blocked_at: Option<Timestamp>,
+    /// The time in the failed requests since then.
+    failed_wait: Duration,
     mean_wait: Duration,
 }
 
@@ -178,9 +183,7 @@ impl ProtocolThread {
         });
         let end = read_clock();
         match self.pool.is_active() {
-            true => {
-                self.schedule.handle_section(now, start..end, self.pool.get_thread_count(), favours_output)
-            }
+            true => self.schedule.handle_section(now, start..end, &self.pool, favours_output),
             false => self.schedule = SectionSchedule { last_ended_at: end, ..SectionSchedule::default() },
         }
         self.shard.write_output(false);
@@ -192,22 +195,28 @@ impl SectionSchedule {
     fn handle_failure(&mut self, requested_at: Timestamp, now: Timestamp) {
         self.next_urgent_at = now + now.duration_since(requested_at).max(MIN_RETRY_INTERVAL);
         self.next_at = self.next_urgent_at;
+        self.failed_wait += now.duration_since(requested_at);
     }
 
     fn handle_section(
         &mut self,
         requested_at: Timestamp,
         section: Range<Timestamp>,
-        thread_count: usize,
+        pool: &WorkerPool,
         favours_output: bool,
     ) {
         let Range { start, end } = section;
-        self.mean_wait =
-            (self.mean_wait * 7 + start.duration_since(requested_at).min(MAX_SECTION_INTERVAL)) / 8;
+        let wait = std::mem::take(&mut self.failed_wait) + start.duration_since(requested_at);
+        self.mean_wait = (self.mean_wait * 7 + wait.min(MAX_SECTION_INTERVAL)) / 8;
         let ratio = if favours_output { FAVOURED_OUTPUT_RATIO } else { 1 };
         self.next_urgent_at = end + end.duration_since(start).min(MAX_SECTION_INTERVAL) * ratio;
-        let interval = (self.mean_wait * INTERVAL_PER_WAIT).max(MIN_SECTION_INTERVAL * thread_count as u32);
-        self.next_at = self.next_urgent_at.max(start + interval.min(MAX_SECTION_INTERVAL));
+        let mut interval = (self.mean_wait * INTERVAL_PER_WAIT)
+            .max(MIN_SECTION_INTERVAL * pool.get_thread_count() as u32)
+            .min(MAX_SECTION_INTERVAL);
+        if pool.is_saturated() {
+            interval = (self.mean_wait * SATURATED_INTERVAL_PER_WAIT).clamp(interval, MAX_SATURATED_INTERVAL);
+        }
+        self.next_at = self.next_urgent_at.max(start + interval);
         (self.last_ended_at, self.blocked_at) = (end, None);
     }
 }

@@ -86,6 +86,10 @@ impl WorkerPool {
         self.balancer.get_thread_count()
     }
 
+    pub fn is_saturated(&self) -> bool {
+        self.balancer.is_saturated()
+    }
+
     pub fn get_mean_load(&self) -> f32 {
         self.balancer.mean_worker_load as f32
     }
