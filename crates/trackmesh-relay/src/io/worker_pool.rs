@@ -189,7 +189,8 @@ impl WorkerPool {
         if now >= self.next_review_at {
             self.next_review_at = now + REVIEW_INTERVAL;
             order_move(SUPPLIER_SHARD, Selection::Readers, other_shards.clone(), false);
-            let serial_load = self.balancer.get_serial_load();
+            // Among the edits of a saturated worker, a supplier's input would wait for seconds.
+            let serial_load = if self.is_saturated() { 0.0 } else { self.balancer.get_serial_load() };
             if serial_load > SERIAL_LOADS.end {
                 order_move(SUPPLIER_SHARD, Selection::Fraction(SHED_SUPPLIER_FRACTION), other_shards, false);
             } else if serial_load < SERIAL_LOADS.start {
