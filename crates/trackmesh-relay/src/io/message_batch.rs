@@ -34,9 +34,9 @@ impl<M> MessageBatch<M> {
     }
 
     /// Passes the first message and its payload to `handle_message`. Returns false if there is none.
-    pub fn pop(&mut self, handle_message: impl FnOnce(M, &[u8])) -> bool {
+    pub fn pop(&mut self, handle_message: impl FnOnce(M, &mut [u8])) -> bool {
         let Some((message, end)) = self.messages.pop_front() else { return false };
-        handle_message(message, &self.payloads[std::mem::replace(&mut self.start, end)..end]);
+        handle_message(message, &mut self.payloads[std::mem::replace(&mut self.start, end)..end]);
         if self.messages.is_empty() {
             self.payloads.clear();
             self.start = 0;

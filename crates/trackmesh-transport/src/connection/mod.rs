@@ -7,7 +7,7 @@ mod socket;
 mod tests;
 
 use std::cell::RefCell;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
@@ -256,6 +256,28 @@ impl<S: NonBlockingSocket> Connection<S> {
         stream.write_all(&output).await?;
         stream.shutdown().await?;
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
+    }
+}
+
+impl Connection {
+    /// Like [`Self::write`], but may overwrite `batch`, which saves a pass through a second buffer.
+    pub fn write_in_place(&mut self, batch: &mut [u8]) {
+        let State { tls: Some(tls), backlog: None, .. } = &mut *self.state else { return self.write(batch) };
+        let batch_bytes = batch.len();
+        if batch_bytes < MAX_RECORD_BYTES {
+            return self.write(batch);
+        }
+        let unsent = WRITE_BUFFER.with_borrow_mut(|records| {
+            records.clear();
+            let mut parts = tls.seal_in_place(batch, records);
+            // The next write handles an error.
+            let written_bytes = (&self.socket).write_vectored(&parts).unwrap_or(0);
+            let (mut parts, mut unsent) = (&mut parts[..], Vec::new());
+            IoSlice::advance_slices(&mut parts, written_bytes);
+            parts.iter().for_each(|part| unsent.extend_from_slice(part));
+            unsent
+        });
+        self.write_batch(&unsent, batch_bytes);
     }
 }
 

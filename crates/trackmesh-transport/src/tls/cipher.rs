@@ -83,6 +83,30 @@ impl Cipher {
         assert!(is_sealed, "a record is within the cipher's length limit");
     }
 
+    /// Encrypts `content`, and appends the tag to `output`.
+    pub fn seal_in_place(
+        &self,
+        nonce: [u8; NONCE_BYTES],
+        aad: &[u8],
+        content: &mut [u8],
+        output: &mut Vec<u8>,
+    ) {
+        let is_sealed = match self {
+            Self::AwsLc(key) => {
+                let (nonce, aad) = (aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::from(aad));
+                let tag = key.seal_in_place_separate_tag(nonce, aad, content);
+                tag.map(|tag| output.extend_from_slice(tag.as_ref())).is_ok()
+            }
+            Self::Ring(key) => {
+                let (nonce, aad) =
+                    (ring_aead::Nonce::assume_unique_for_key(nonce), ring_aead::Aad::from(aad));
+                let tag = key.seal_in_place_separate_tag(nonce, aad, content);
+                tag.map(|tag| output.extend_from_slice(tag.as_ref())).is_ok()
+            }
+        };
+        assert!(is_sealed, "a record is within the cipher's length limit");
+    }
+
     /// Decrypts `ciphertext` into `plaintext`, which is as long. Returns false if `tag` is wrong.
     pub fn open(
         &self,
@@ -126,6 +150,11 @@ mod tests {
                     output.split_off(6)
                 });
                 assert_eq!(record, other_record, "{algorithm:?}");
+                for cipher in &ciphers {
+                    let (mut ciphertext, mut tag) = ([&content[..], &[23]].concat(), Vec::new());
+                    cipher.seal_in_place([1; NONCE_BYTES], b"header", &mut ciphertext, &mut tag);
+                    assert_eq!([ciphertext, tag].concat(), record, "{algorithm:?}");
+                }
                 for expected in [Some([&content[..], &[23]].concat()), None] {
                     for cipher in &ciphers {
                         let ((ciphertext, tag), mut plaintext) =

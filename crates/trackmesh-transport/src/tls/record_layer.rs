@@ -1,6 +1,6 @@
 //! The records of an established connection: application data, alerts and `KeyUpdate`. It does no I/O.
 
-use std::io;
+use std::io::{self, IoSlice};
 
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
@@ -75,6 +75,32 @@ impl RecordLayer {
             }
             self.sealing_key.seal_record(ContentType::ApplicationData, fragment, output);
         }
+    }
+
+    /// Like [`Self::seal_records`], but encrypts all fragments except the last within `plaintext`. Returns the parts of the
+    /// records in order, which lie in both buffers.
+    pub(crate) fn seal_in_place<'a>(
+        &mut self,
+        plaintext: &'a mut [u8],
+        output: &'a mut Vec<u8>,
+    ) -> Vec<IoSlice<'a>> {
+        let fragment_count = plaintext.len().saturating_sub(1) / MAX_PLAINTEXT_BYTES;
+        let offsets = Vec::from_iter((0..fragment_count).map(|index| {
+            if self.sealing_key.record_count >= self.key_update_count {
+                self.update_sealing_key(output);
+            }
+            self.sealing_key
+                .seal_in_place(&mut plaintext[index * MAX_PLAINTEXT_BYTES..][..=MAX_PLAINTEXT_BYTES], output)
+        }));
+        self.seal_records(&plaintext[fragment_count * MAX_PLAINTEXT_BYTES..], output);
+        let (mut parts, mut start) = (Vec::with_capacity(2 * fragment_count + 1), 0);
+        for (offset, ciphertext) in offsets.into_iter().zip(plaintext.chunks(MAX_PLAINTEXT_BYTES)) {
+            parts.extend(
+                [&output[std::mem::replace(&mut start, offset)..offset], ciphertext].map(IoSlice::new),
+            );
+        }
+        parts.push(IoSlice::new(&output[start..]));
+        parts
     }
 
     /// Appends the last record of the connection to `output`.

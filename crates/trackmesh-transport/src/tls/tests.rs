@@ -212,3 +212,19 @@ fn failed_handshake_sends_its_alert() {
     assert!(matches!(result, Err(rustls::Error::InvalidCertificate(_))));
     assert!(matches!(pass_records(&mut reference, &alert), Err(rustls::Error::AlertReceived(_))));
 }
+
+#[test]
+fn records_that_are_sealed_in_place_reach_the_peer_across_a_key_update() {
+    for length in [1, 16_384, 16_385, 32_768, 100_000] {
+        let mut pair = Pair::connect_default(false);
+        pair.records.key_update_count = 3;
+        let expected = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
+        let (mut plaintext, mut output, mut received) = (expected.clone(), Vec::new(), Vec::new());
+
+        for part in pair.records.seal_in_place(&mut plaintext, &mut output) {
+            received.extend(pass_records(&mut pair.reference, &part).unwrap());
+        }
+
+        assert!(received == expected, "{length} bytes");
+    }
+}

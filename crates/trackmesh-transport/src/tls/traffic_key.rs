@@ -15,6 +15,11 @@ pub(super) fn parse_record_length(input: &[u8]) -> Option<usize> {
     Some(HEADER_BYTES + usize::from(u16::from_be_bytes([high, low])))
 }
 
+fn build_header(plaintext_bytes: usize) -> [u8; HEADER_BYTES] {
+    let [high, low] = ((plaintext_bytes + 1 + TAG_BYTES) as u16).to_be_bytes();
+    [ContentType::ApplicationData.into(), 3, 3, high, low]
+}
+
 pub(super) struct TrafficKey {
     cipher: Cipher,
     iv: [u8; NONCE_BYTES],
@@ -37,10 +42,23 @@ impl TrafficKey {
 
     /// Appends one record to `output`. `plaintext` has at most [`MAX_PLAINTEXT_BYTES`].
     pub fn seal_record(&mut self, content_type: ContentType, plaintext: &[u8], output: &mut Vec<u8>) {
-        let [high, low] = ((plaintext.len() + 1 + TAG_BYTES) as u16).to_be_bytes();
-        let (header, nonce) = ([ContentType::ApplicationData.into(), 3, 3, high, low], self.take_nonce());
+        let (header, nonce) = (build_header(plaintext.len()), self.take_nonce());
         output.extend_from_slice(&header);
         self.cipher.seal(nonce, &header, plaintext, content_type.into(), output);
+    }
+
+    /// Encrypts the application data in `fragment`, which ends with one further byte that it leaves unchanged. Appends the
+    /// rest of the record to `output`, and returns the offset there at which the ciphertext belongs.
+    pub fn seal_in_place(&mut self, fragment: &mut [u8], output: &mut Vec<u8>) -> usize {
+        let length = fragment.len() - 1;
+        let (header, nonce) = (build_header(length), self.take_nonce());
+        output.extend_from_slice(&header);
+        let offset = output.len();
+        output.push(0);
+        let next_byte = std::mem::replace(&mut fragment[length], ContentType::ApplicationData.into());
+        self.cipher.seal_in_place(nonce, &header, fragment, output);
+        output[offset] = std::mem::replace(&mut fragment[length], next_byte);
+        offset
     }
 
     /// Decrypts the complete `record` into the start of `output`, which is at least as long. Returns the type and

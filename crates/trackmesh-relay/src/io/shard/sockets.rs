@@ -91,7 +91,7 @@ impl Shard {
             while output.pop(|id, batch| {
                 let entry =
                     self.entries.get_mut(&id).expect("no session is removed before its batch is written");
-                entry.socket.connection.write(batch);
+                entry.socket.connection.write_in_place(batch);
                 entry.socket.cost.add_write(now, batch.len());
                 (entry.has_unwritten_batch, entry.is_writable) = (false, false);
                 entry.schedule_output(id, &mut self.output_queue);
