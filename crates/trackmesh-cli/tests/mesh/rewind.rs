@@ -22,3 +22,22 @@ fn rewinds_and_fetches_through_a_relay_that_has_no_past_group() {
         assert_eq!(subscriber.wait_for_event(event)[field], expected);
     }
 }
+
+#[test]
+fn switch_starts_at_a_new_group_although_the_subscriber_rewinds() {
+    let [origin, edge] = start_chain();
+    let mut publisher = JsonPublisher::spawn(&[&origin], &[]);
+    (0..3).for_each(|group| publisher.write_frame("/cam/sd", true, &[group]));
+    JsonSubscriber::spawn(&[&origin], &["/"]).receive_until("the last group", |event, _| event["group"] == 2);
+    let mut rewinder = JsonSubscriber::spawn(&[&edge], &["--rewind=1h", "/cam/hd"]);
+
+    rewinder.write_record(&json!({"type": "switch", "from": "/cam/hd", "to": "/cam/sd"}));
+
+    crate::harness::wait_until("the edge sends the past groups", || {
+        edge.list_sessions()
+            .iter()
+            .any(|session| session.kind != "relay" && session.outbound.frame_count >= 3)
+    });
+    publisher.write_frame("/cam/sd", true, &[3]);
+    assert_eq!(rewinder.wait_for_event("frame")["group"], 3);
+}

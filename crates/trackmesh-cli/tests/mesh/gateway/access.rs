@@ -484,3 +484,36 @@ async fn broadcast_that_returns_from_a_denial_waits_for_its_other_tracks() {
     let error = viewer.subscribe_track("cam", "audio").await.err().unwrap();
     assert!(format!("{error:?}").contains("NotFound"), "{error:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn bounds_a_replay_by_the_grant_and_the_deny_list() {
+    let secured = SecuredGateway::start();
+    let encoder =
+        secured.connect_client("https", "/", &issue_token(&secured.issuer, &["/"], &[], TOKEN_LIFETIME));
+    let cameras = ["league/match-17/cam", "league/match-1/cam"].map(|name| encoder.publish_camera(name));
+    let _open_groups = cameras.each_ref().map(|camera| camera.start_group(0, "key"));
+    let token = issue_token(&secured.issuer, &[], &["/league/match-1"], TOKEN_LIFETIME);
+    // A moq-transport viewer has an announcement of its whole root, so it sends a request for any name.
+    let mut config = super::clients::build_config("moq-transport-22");
+    config.tls.root.push(secured.directory.get_path("current/ca.pem").into());
+    config.tls.host_name = Some(trackmesh_transport::RELAY_SERVER_NAME.into());
+    let viewer =
+        secured.gateway.connect_with_config("https", &format!("/league?rewind=500ms&jwt={token}"), config);
+    let operator = secured.connect_client(
+        "https",
+        "/league",
+        &issue_token(&secured.issuer, &[], &["/"], TOKEN_LIFETIME),
+    );
+    for name in ["match-17/cam", "match-1/cam"] {
+        operator.subscribe_track(name, VIDEO_TRACK).await.unwrap();
+    }
+
+    let mut track = viewer.subscribe_track("match-1/cam", VIDEO_TRACK).await.unwrap();
+    expect_group(&mut track, 0, "key").await;
+    let read_other_match =
+        async { viewer.subscribe_track("match-17/cam", VIDEO_TRACK).await?.recv_group().await };
+    assert!(await_with_timeout("the refusal", read_other_match).await.is_err());
+
+    secured.load_deny_list(r#"prefixes = ["/league/match-1"]"#);
+    assert!(await_with_timeout("the denial", track.recv_group()).await.is_err());
+}
