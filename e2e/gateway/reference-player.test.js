@@ -102,6 +102,19 @@ async function checkWall(test, { edge }) {
   assert.deepEqual(errors, []);
 }
 
+async function checkBackup(test, { ingest, egress }) {
+  const prefix = "backup";
+  const startEncoder = (recording, priority) => startCamera(test, `${ingest.url}${prefix}?source_priority=${priority}`, 0, recording, "-map 0:v:2");
+  const [main] = [startEncoder(red, 200), startEncoder(blue, 100)];
+  const { page, errors } = await openReferencePlayer(test, { gateway: egress.link.url, prefix: `${prefix}/${MATCH}` });
+  await waitForColours(page, "#picture", ["red"]);
+
+  main.child.kill("SIGKILL");
+
+  await waitForColours(page, "#picture", ["blue"]);
+  assert.deepEqual(errors, []);
+}
+
 async function checkClip({ edge }) {
   const path = join(createDirectory(), "goal.mp4");
   const saveClip = (from) => runTrackmesh("clip", `--relay=${edge.address}`, `${MATCH}/cam-1.hang`, "--from", from, `--output=${path}`);
@@ -122,6 +135,7 @@ test("the reference player", { concurrency: 2 }, async (test) => {
     test.test("lowers and raises the rendition on WebSocket", (test) => checkRenditions(test, regions, "WebSocket")),
     test.test("replays, pauses, resumes and returns to live", (test) => checkReplay(test, regions)),
     test.test("follows an overflow, and shows 12 previews on one connection on a phone", (test) => checkWall(test, regions)),
+    test.test("moves to the backup encoder", (test) => checkBackup(test, regions)),
     test.test("`clip` saves the frames and their sound", () => checkClip(regions)),
   ]);
 });

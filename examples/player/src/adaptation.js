@@ -47,9 +47,12 @@ export class Adaptation {
     return rendition;
   }
 
-  /** Returns the next higher rendition if it is time to try it. */
+  /**
+   * Returns the next higher rendition if it is time to try it. More than real time arrives while a queue drains. That
+   * would delay the subscription into the middle of a group, which then comes as a burst.
+   */
   findProbeRendition(renditions, current, delivery) {
-    if (performance.now() < this.#probeTime || !(delivery?.ratio >= MIN_PROBE_RATIO)) return;
+    if (performance.now() < this.#probeTime || !(Math.abs(delivery?.ratio - 1) <= 1 - MIN_PROBE_RATIO)) return;
     return renditions.find(({ pixels }) => pixels > current.pixels);
   }
 

@@ -46,7 +46,7 @@ async function readGoaway(readable) {
   const reader = readable.getReader();
   for (let bytes = new Uint8Array(), chunk; !(chunk = await reader.read()).done; ) {
     bytes = Uint8Array.of(...bytes, ...chunk.value);
-    if (bytes.length > 0 && bytes[0] !== GOAWAY_STREAM) return;
+    if (bytes.length > 0 && bytes[0] !== GOAWAY_STREAM) return void reader.cancel().catch(() => {});
     try {
       const [length, body] = Varint.decode(bytes.subarray(1));
       if (body.length >= length) return new TextDecoder().decode(Varint.decode(body.subarray(0, length))[1]);
@@ -62,16 +62,15 @@ async function readGoaway(readable) {
  */
 export async function openSession(url) {
   const transport = await openTransport(url);
-  const requests = transport.incomingBidirectionalStreams.getReader();
-  // A viewer publishes nothing, so the library need not answer any request of the gateway.
-  Object.defineProperty(transport, "incomingBidirectionalStreams", { value: new ReadableStream() });
   const { promise: end, resolve } = Promise.withResolvers();
-  const readRequests = async () => {
-    for (let request; !(request = await requests.read()).done; ) {
-      readGoaway(request.value.readable).then((goaway) => goaway !== undefined && resolve({ goaway }), () => {});
-    }
+  // The library still gets every request. The gateway announces a broadcast again only after an answer to one.
+  const observeRequest = ({ readable, writable }, controller) => {
+    const [original, copy] = readable.tee();
+    readGoaway(copy).then((goaway) => goaway !== undefined && resolve({ goaway }), () => {});
+    controller.enqueue({ readable: original, writable });
   };
-  readRequests().catch(() => {});
+  const requests = transport.incomingBidirectionalStreams.pipeThrough(new TransformStream({ transform: observeRequest }));
+  Object.defineProperty(transport, "incomingBidirectionalStreams", { value: requests });
   transport.closed.then(resolve, () => resolve({}));
   return { connection: await Connection.connect(url, { transport }), end };
 }

@@ -210,7 +210,7 @@ export class Player {
       url = nextUrl ?? this.url;
       if (nextUrl && redirectCount++ < MAX_REDIRECTS) continue;
       const reason = goaway ? "No gateway has room." : CLOSE_REASONS.get(closeCode);
-      this.connectionProblem = `${reason ?? `There is no connection to ${this.url.host}.`} Trying again.`;
+      this.connectionProblem = `${reason ?? `${this.url.host} is unreachable, or refuses the token or this page.`} Trying again.`;
       // The random delay spreads the viewers of a gateway that has failed.
       await new Promise((resolve) => setTimeout((this.#wake = resolve), retryMs * (0.5 + Math.random())));
       [url, redirectCount, retryMs] = [this.url, 0, Math.min(2 * retryMs, MAX_RETRY_MS)];

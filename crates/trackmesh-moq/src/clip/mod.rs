@@ -135,7 +135,10 @@ async fn record_tracks(
     recorder.receive_until_time(&mut subscriber, paths, end).await?;
     let mut recordings = Vec::from_iter(paths.iter().map(|path| recorder.take_recording(path)));
     let start = recordings[0].trim_groups(live_time.saturating_sub(config.age)..end);
-    recordings[1..].iter_mut().for_each(|recording| _ = recording.trim_groups(start..end));
+    for audio in &mut recordings[1..] {
+        audio.trim_groups(start..end);
+        audio.trim_first_group(start);
+    }
     subscriber.close().await;
     Ok(recordings)
 }

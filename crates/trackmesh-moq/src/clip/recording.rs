@@ -51,6 +51,14 @@ impl Recording {
         self.get_start_time()
     }
 
+    /// Removes the frames of the first group that end before `start`. Only audio decodes without them.
+    pub(super) fn trim_first_group(&mut self, start: Duration) {
+        if let Some(frames) = self.groups.values_mut().next() {
+            let first_index = frames.iter().rposition(|(timestamp, _)| Duration::from(*timestamp) <= start);
+            frames.drain(..first_index.unwrap_or(0));
+        }
+    }
+
     fn append_message(&mut self, message: Message) -> moq_net::Result<()> {
         match message {
             Message::TrackInfo(info) => self.timescale = Some(info.timescale),
