@@ -42,7 +42,7 @@ With only 720p (2.5 Mbit/s), and 10 flips in a run:
 | Media with the catalog | 257, 247, 264 | 280 | 2.5 | 8.0 to 8.3 |
 | `--prefetch-siblings` | 159, 158, 166 | 179 | 10.0 | 10.0 to 10.1 |
 
-Each step saves one round trip between the regions. What remains is five round trips of the viewer (the announcement, and properties and subscription for two tracks), and decoding.
+Each step saves one round trip between the regions. The rest was not broken down. It includes four round trips of the viewer, for the properties and the subscription of two tracks.
 
 Prefetch costs a link the chosen rendition of every camera, once, however many viewers and gateways are behind it. That is four times the rate for one viewer of four cameras, and nothing once each camera has a viewer. It is therefore off by default.
 

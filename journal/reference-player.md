@@ -9,7 +9,7 @@ At 1.5 Mbit/s the stock `<moq-watch>` stayed on 720p with 9 frames/s, through mo
 | Option | Verdict |
 |---|---|
 | `gateway --adaptive`: one track whose rendition the gateway changes | Not built. A decoder's configuration changes with the rendition, the gateway cannot see behind a TCP proxy's buffers, and it adds work for each viewer to the fan-out. |
-| The stock element, with a forced rendition | Not built. By the report of its trial it selects the lower rendition and keeps the higher one subscribed, which fills the link. |
+| The stock element, with a forced rendition | Not built. In the trial it had selected 360p within 4 s, and still showed 720p after 24 s. |
 | **A player on `@moq/net`, `@moq/hang` and WebCodecs** | Built: `examples/player`. |
 
 ## Choosing a rendition
