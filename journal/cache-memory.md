@@ -45,3 +45,9 @@ The hub benchmark with 1,500 viewers on two cores, alternately with `PR_SET_THP_
 | With them | 886, 869, 826 | 0.48, 0.48, 0.45 | 1,165 |
 
 An access waits while its 2 MiB are copied. Black-screen p99 was 4.75 to 9.25 ms without and 3.75 to 11.5 ms with them; the warm-up, in which most are copied, was not measured.
+
+### Only for a busy process
+
+On a quiet 32-core EPYC virtual machine, conversions took 12% of the relays' samples in `match-night --relays 200 --tracks 30000`, and joins waited for them.
+One run with them had a black-screen p99 of 238 ms and a schedule lag p99 of 279 ms; one without had 11 and 3 ms. That is probably the unexplained 60 ms of [an earlier run](where-the-time-goes.md).
+A relay now converts only while it uses three quarters of a core. The replayer no longer does, which costs it about 4% in a cup final.

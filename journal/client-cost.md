@@ -18,7 +18,7 @@ a client's state: `process_events`, `start_chunk` and the checker's histogram. A
 | An empty event queue is freed, and a short batch has no arena | Writes to 14 KB that is particular to the client. The next client gets the same memory from the allocator, still cached. |
 | `SubscriberCore::prefetch_state` follows the pointers to the tracks level by level, before the read | Serial misses |
 | The subscribers of a replayer thread share a command queue and a delivery histogram | A channel poll, a tracing span and two B-tree searches |
-| The replayer moves its dense memory to huge pages, [as a relay does](cache-memory.md) | TLB misses |
+| The replayer moved its dense memory to huge pages, until [that proved to delay it](cache-memory.md) | TLB misses |
 | A busy replayer thread looks for input every 500 µs | A wake-up that the relay's write would pay for on loopback. The wait counts in every reported time. |
 
 ## Measurements
@@ -81,6 +81,8 @@ the open groups of current and recent tracks. Reading that trace takes 417 MiB i
 The replayer also disturbed what it measured. After a hub's restart it read every session of each neighbour four times a second, which on a dense edge is thousands of clients. It now reads only links until the trace ends.
 
 ## What stands in the way
+
+[Later work](dense-edges.md) lengthened the flush delay, and let timers share the wake-ups of input.
 
 The profile with the single-threaded runtime, on saturated cores, by share of the subscriber threads, with 250 ms heartbeats on both sessions:
 

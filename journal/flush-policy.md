@@ -36,11 +36,39 @@ The first prototype had only a rate, adjusted between 25 and 50,000 writes a sec
 stretches up to fivefold while the thread is runnable for over 90% of the time, but not below 25,000 writes a second. In one run of each on a busy machine,
 delivery p99 fell from 690 and 810 ms to 270 and 200 ms, before and after a restart. The restart lost no track in place of 5,068. A fix of the driver alone also ended that loss.
 
+## A busy host
+
+With a busy host alone the delay stayed at 40 ms, and a cup final kept the machine too busy for its goals. The host's utilization now stretches it to 120 ms, and to 200 ms at saturation ([results](dense-edges.md)).
+120 ms is about the most that T17 allows: 2% of its frames travel for 125 ms, and their delivery p99 is then 213 ms against 225.
+
+## A large mesh
+
+At full size, relays made 2.5 million writes a second of 18 frames each, on hosts that were 45% busy. T1 needs a third of their CPU time.
+
+- A relay with over 8 links reaches full load at 30% of its host, not 60%.
+- The links of a loaded relay wait 200 µs for each of them, so 62 ms on a hub.
+- Group starts then wait as long, unless that link has just edited. One frame in 30 starts a group, so they alone would set a hub's rate of writes.
+
+One run each on a quiet 32-core EPYC machine, with no violation. *Small* is `match-night --relays 200 --tracks 30000`, whose relays have 2 to 41 links.
+*Hubs* is `match-night --relays 250 --regions 1 --hubs 20 --origins 50 --tracks 37500 --subscribers 1500 --publish-rate 1250000 --duration 14s`, whose hubs have 249.
+
+| Load | Policy | Relay CPU, s | k segments/s | Black screen p99, ms | Delivery p99, ms |
+|---|---|--:|--:|--:|--:|
+| Small | Full load at 60% | 262 | 153 | 11 | 55 |
+| | At 30%, for every relay | 222 | 94 | 15 | 92 |
+| | At 15% | 209 | 92 | 13 | 92 |
+| | At 15%, with 40 ms on every link and 16 ms for group starts | 166 | 81 | 12 | 125 |
+| Hubs | Full load at 60%, idle links, 16 ms | 239 | 292 | 22 | 74 |
+| | 300 µs for each link that waits | 234 | 273 | 28 | 86 |
+| | 200 µs for each link of the relay, at 30%, and 1 s for its readers' `ACK`s | 204 | 237 | 16 | 102 |
+
+**No flush policy gives a third on the small mesh.** Even the fourth row leaves 63%: ingest and cache misses remain. Its joins also become slower than T2 allows,
+so the low threshold applies only above 8 links, which leaves T11's relays as they were. That final combination was not timed on either load.
+Scaling by the links that *wait* was a wrong guess: a short delay keeps their number low.
+
 ## Open
 
-With a busy host alone the delay stays at 40 ms. A cup final with 20,000 viewers on 32 cores then keeps the machine over 80% busy, and cached joins have a p99 of 76 ms (`client-cost.md`).
-Letting the host's utilization stretch the delay too is the next experiment; T17's delivery bound leaves about 40 ms for it.
-The final policy has not been timed beside the peers (T11), or on the match night of the table above.
+The policy has not been timed beside the peers (T11, T8). Stolen time does not count as load, and a link's round trip does not lengthen its delay.
 
 ## The earlier policy: a timer
 

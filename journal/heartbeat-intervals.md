@@ -34,16 +34,30 @@ Several scenarios of moves for lag pass by a small margin, and depend on the pha
 `send_window_bounds_the_lag_on_a_very_slow_link`, `subscribers_settle_on_two_edges_whose_uplinks_each_carry_just_over_half` and `token_bucket_on_a_paused_link_causes_no_flapping`.
 Each failed with some other period or phase. No bound was changed: the periods, and the restart of the phase after a stall, are those from before.
 
-## Not built: links without interest
+## Links without interest
 
-Links between relays still have 250 ms. The message and the check on use would work for them unchanged, but their silence has other readers:
-partitions (L5), a publisher's isolation (D9) and hold-downs. An origin that is cut off while nobody reads it would learn that 4 s late, and so would its publisher.
-The design that we would try: a link is idle while neither end has interest on it, the relay has no publisher, and no link of the relay is late or has
-had a routing change for 2 s. A failure then makes every relay that it affects check all its links at once, and not one for each step of the interest.
+An edge with 20 hubs uses only some, and an idle full-size mesh sent 2.8 million segments a second. The message and the check on use work for links unchanged, but their silence has other readers:
+partitions (L5), a publisher's isolation (D9) and hold-downs. So:
 
-`report_health` still visits every session at each heartbeat. That was 1.5% of an idle relay's profile with 14,900 sessions.
+- Only a relay with over 8 links relaxes any. The `small-slices` seeds lower that to 2.
+- It keeps one link at 250 ms, and so notices its isolation within 1.1 s, not 4.5.
+- If that link, or one with its requests, is late, it checks all links at once. With five of ten hubs frozen, a viewer stalls for at most 1.15 s in the simulator.
+- A hub without publishers asks 1 s of a neighbour that only reads from it, as of a subscriber.
 
-## Results
+The first design also made a routing change, or any late link, restore all heartbeats. It was not built: on a hub with 400 links one is always late.
+The cost is that an idle link's silent failure is found only at its next use, which then takes 500 ms and a round trip. The gain by itself was not measured.
+
+## Over 1,024 sessions
+
+Such a relay doubles its intervals, and a peer that is asked for a doubled one asks the same. No simulated mesh of the seeds is that large, so their 6 s still hold.
+A session keeps a doubled interval when the count falls, because tightening costs a `PING`. `report_health` visits the clients once a second unless the relay's health has changed.
+Only the token that expires first is polled for a step of the wall clock, in place of one timer for each session and second.
+
+With 14,900 idle sessions on one core, over 16 s, `7183802b` used 0.19 cores and these changes 0.08: **12.8 and 5.4 µs a second for a session**, in one run each on a busy Xeon.
+No restart lost a frame. On two cores, the resume p99 was 2.6, 3.1 and 3.5 s before worker threads, and 4.0 and 5.6 s with them, so **T20's 3 s is missed**. On one core it was 6.0 s.
+The machine was busy, and the runs did not alternate.
+
+## Results of the first version
 
 `edge_sessions.py sessions=14900 fps=25 cores=1` on a busy 32-core machine, one run of each. They guide, and are no benchmark.
 
@@ -52,5 +66,4 @@ had a routing change for 2 s. A failure then makes every relay that it affects c
 | Idle, in cores | 0.98, which is saturation | 0.31 to 0.36, or 21 to 24 µs a second for a session |
 | A restart | Thousands of tracks `lost` in earlier runs | No loss, and a resume p99 of 5.9 s |
 
-T20's 15 µs is missed. The idle profile is flat, and half of it is the kernel: one exchange of heartbeats costs about 85 µs with cold caches on that machine.
-The next steps are a longer interval, which needs another way to find half-open sessions, and one shared timer for the expiry of tokens, which now has one for each session and second.
+That missed T20's 15 µs. The idle profile was flat, and half of it was the kernel, so only fewer heartbeats could help.

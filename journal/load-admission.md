@@ -38,6 +38,16 @@ Measured throughput is too low for a session that lags, which admits more. While
 In one run on a busy machine, the edge admitted 2,669 of the 6,000 within 5 s, and sent them 7.8 Gbit/s with no gap and a delivery p99 of 410 ms. Its peak was 9.1 Gbit/s.
 It admitted 102 more after 22 s. Each of those got one gap, for the expired groups since its edit, so the script still counts losses.
 
+## A saturated relay
+
+Once the relay had become faster, it admitted 5,717 of the 6,000, who were then up to 10 s late, with 12 gaps. A relay that never sleeps serves backlogs in large writes, which overstates its capacity.
+Subscribers now get 75% of such a sample. Two runs on one core of a busy machine admitted 3,367 and 4,098, **with no gap** and a delivery p99 of 430 and 510 ms, at 97 and 99% of that core.
+The earlier code also admitted only 3,229 at that hour, so the machine's noise is as large as the change. We have no measurement of how many would fit, so 90% of them is not shown.
+`edge_sessions.py` still reports a failure, because it counts a refusal as a close.
+
+On two cores with 12,000 viewers, 5,382 were admitted at once, and 154 later ones got their `expired` gap. Holding the limit at the demand of the first refusal, while the relay stays busy,
+did not help in one run (2,386 at once, and 598 losses), and was dropped. The capacity of a relay with workers needs its own estimate.
+
 ## Limits
 
 - A subscriber that is admitted late is sent the retained groups since its edit, which is a burst for a relay that is nearly full.
