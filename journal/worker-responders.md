@@ -54,6 +54,13 @@ The commit fell from 3.0% of the hub's samples to under 1.8% when its prefetches
 - **"A link's delay can reach the core with the next section."** The chunks after a `CLOCK` then had the delay before it, and a hub that kept stalling was left after 9 s in place of 5.
 - **"Then a `CLOCK` can always overtake deferred messages."** It reset the delay before the core dated a deferred end record, and a subscriber skipped a tail of 15 frames with no notice. We first blamed the subscriber, because the logged
   route messages were equal; the log omits `join_age`. A `CLOCK` now overtakes only while the delay is zero before and after it. One ends every batch of a busy link, so it cannot always be a barrier.
+- **"Eviction cannot reach the records that a worker has not yet read from the feed."** A steady cursor that is not queued counted as caught up, so a tiny cache evicted each record at its commit, and a viewer had a needless gap.
+  It showed in one of 20,000 seeds, 115973. Eviction now loads a worker's cursors. Of 12 schedules of the shrunk scenario, 3 passed before, 11 afterwards, and 8 without workers.
+
+## Seeds
+
+Of seeds 100,000 to 119,999 with `--workers 2`, 8 failed. Six of those also fail without workers, and one was the eviction above, whose caches of 256 KiB also cause such gaps without workers; it still fails. In seed 104676, a subscriber that reads nothing skips an epoch when its `SEEK` times out.
+Seed 20128 has 7 duplicate frames after a pause between two origins, only with workers. The causes of these two were not found.
 
 ## Scenarios with workers
 
@@ -72,6 +79,5 @@ With `SIM_WORKERS=2`, one in 16 sections moves a random session, which is far mo
 - **A failover is still mostly serial.** The core stores every announcement and repair, and expands each new prefix. In a replay of 24 relays whose hubs crash, its time went to input (30%), commits (17%), the sweep (16%, half of it
   `measure_arrivals`), attaching and detaching (10%) and requests (7%). Repairs could be appended by workers, and rates measured by them.
 - **A move takes a step for each cursor, in one section.** A session with 300,000 routes would stop all threads for tens of milliseconds.
-- **Eviction for the budget does not see a worker's unread feed.** A steady cursor counts as caught up until its worker has run, so a cache that holds only milliseconds could evict a record that must then be fetched. No test has shown it.
 - **The feed is read in one step**, which a long pause of the worker makes long.
 - `read_feed` takes about 30 ns for each delivered frame. The fields of a responder that it changes are spread over several cache lines.

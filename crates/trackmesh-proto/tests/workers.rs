@@ -13,6 +13,8 @@ use trackmesh_proto::{
 };
 
 const TRACK_COUNT: u64 = 2;
+const CACHE_BYTES: usize = 256 * 1024;
+const FRAME_BYTES: usize = 4 * 1024;
 
 /// A relay whose one worker has every session. Its publisher has sent the first record of each track.
 struct TestRelay {
@@ -32,7 +34,9 @@ struct Output {
 
 impl TestRelay {
     fn start() -> Self {
-        let mut core = RelayCore::new(Timestamp::ZERO, RelayConfig::new("relay".parse().unwrap()), 1);
+        let mut config = RelayConfig::new("relay".parse().unwrap());
+        config.limits.cache_bytes = CACHE_BYTES;
+        let mut core = RelayCore::new(Timestamp::ZERO, config, 1);
         let mut worker = core.add_worker(Timestamp::ZERO);
         core.detach_worker(&mut worker);
         let mut relay =
@@ -143,7 +147,7 @@ fn encode_announce(index: u64, unsent_seqs: Range<u64>) -> Vec<u8> {
 fn encode_group(track_index: u64, group: u64) -> Vec<u8> {
     let mut input = Vec::new();
     Chunk::new(Alias(track_index), 1, &[]).encode(&mut input);
-    Record { kind: RecordKind::GroupStart { group }, has_more_fragments: false, payload: b"frame" }
+    Record { kind: RecordKind::GroupStart { group }, has_more_fragments: false, payload: &[0; FRAME_BYTES] }
         .encode(&mut input);
     input
 }
@@ -218,4 +222,19 @@ fn chunk_that_a_worker_has_appended_is_not_fetched() {
 
     assert_eq!(relay.read_output(subscriber).record_count, 1);
     assert_eq!(relay.run_section(|core, _| core.get_metrics().counters["fetches_sent"]), 0);
+}
+
+#[test]
+fn eviction_spares_the_records_that_a_worker_has_yet_to_see() {
+    let mut relay = TestRelay::start();
+    let subscriber = relay.add_subscriber("/track-0");
+    for (track_index, group_count) in [(0, 8), (1, (CACHE_BYTES / FRAME_BYTES) as u64)] {
+        let input = Vec::from_iter((1..=group_count).flat_map(|group| encode_group(track_index, group)));
+        relay.handle_input(relay.publisher, &input);
+        relay.now = relay.now + Duration::from_millis(1);
+    }
+
+    assert!(relay.run_section(|core, _| core.get_metrics().counters["cache_bytes_evicted"]) > 0);
+
+    assert_eq!(relay.read_output(subscriber).record_count, 8);
 }

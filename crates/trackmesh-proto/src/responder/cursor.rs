@@ -272,9 +272,13 @@ impl Responder {
 
     /// See [`Readers::list_read_seqs`].
     pub fn list_cursor_seqs(&self, track: &Track, entry: EntryId, seqs: &mut Vec<Seq>) {
-        if self.scheduler.flags.is_steady(entry) && !self.scheduler.flags.is_queued(entry) {
-            return;
+        if !self.scheduler.flags.is_steady(entry) || self.scheduler.flags.is_queued(entry) {
+            self.load_cursor_seqs(track, entry, seqs);
         }
+    }
+
+    /// Like [`Self::list_cursor_seqs`], for a cursor that may not have been told of its track's newest records.
+    pub fn load_cursor_seqs(&self, track: &Track, entry: EntryId, seqs: &mut Vec<Seq>) {
         let cursor = &self.cursors[entry];
         if cursor.next_seq < track.head_seq && cursor.routes.has_live_stream() {
             seqs.push(cursor.next_seq);

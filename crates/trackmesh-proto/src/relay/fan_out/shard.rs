@@ -31,7 +31,8 @@ pub(in crate::relay) struct FanOutShard {
     /// The sorted sessions that have each prefix in their interest set.
     interest: HashMap<Scope, ShardedMap<Prefix, SmallVec<[Slot; 4]>>>,
     readers: ReaderIndex,
-    /// The core's shard does not use it.
+    /// Whether it is a worker's, which learns of new records only after the core has stored them.
+    reads_feed: bool,
     feed_position: FeedPosition,
     /// Its cursors have been told of all records from before this time.
     pub(super) feed_read_at: Timestamp,
@@ -59,7 +60,7 @@ pub(super) struct MovingSession {
 impl FanOutShard {
     /// Returns the shard of a worker, which starts at the end of `feed`.
     pub fn new(feed: &TrackFeed) -> Self {
-        Self { feed_position: feed.get_end(), ..Self::default() }
+        Self { reads_feed: true, feed_position: feed.get_end(), ..Self::default() }
     }
 
     /// Returns whether it has no open session.
@@ -305,7 +306,11 @@ fn iter_open(readers: &[Reader], is_open: &[bool]) -> impl Iterator<Item = Reade
 impl Readers for FanOutShard {
     fn list_read_seqs(&self, id: TrackId, track: &Track, seqs: &mut Vec<Seq>) {
         for (slot, entry) in iter_open(self.readers.get_active(id), &self.is_open) {
-            self.sessions[slot].responder.list_cursor_seqs(track, entry, seqs);
+            let responder = &self.sessions[slot].responder;
+            match self.reads_feed {
+                true => responder.load_cursor_seqs(track, entry, seqs),
+                false => responder.list_cursor_seqs(track, entry, seqs),
+            }
         }
     }
 
