@@ -1,6 +1,6 @@
 # Fewer searches for each join, and fewer misses for each flush
 
-This follows [the cost of a join](cheap-joins.md). The aim was 3 µs for each joined track, from 7.5, and it is missed: the changes below take about an eighth off a join.
+This follows [the cost of a join](cheap-joins.md). The aim was 3 µs for each joined track, from 7.5, and it is missed: the changes below take about a tenth off a join.
 
 ## Measuring
 
@@ -18,7 +18,8 @@ Each ratio here is therefore the user CPU time of two builds that share **one** 
 | A single prefix skips the upstream's general diff; a mask of depths for ancestors in the demand; and the last three rows | `cold_joins` | 0.90, 0.92, 0.92, 0.91 |
 | Paths stored inline, alone (not kept) | `cold_joins` | 1.05, 0.90, 0.90, 1.06 |
 
-The changes within one row were not timed separately.
+The changes within one row were not timed separately. Against `7183802b`, a build with all that was kept, and with the workers' changes to the same code, took 0.95, 0.95, 0.81 and 0.88 for `hub fps=0`,
+and 0.92, 0.84, 0.92 and 0.91 for `hub`.
 
 ## The wrong guess: that the strings' cache misses were the cost
 

@@ -30,6 +30,7 @@ that much in the last round. Otherwise it is ranked that far ahead. `estimate_la
 ## Results
 
 A real hub on one core with 4,500 viewers, which is above its capacity, sent 1.68 million frames a second before and 2.43 million with the fourth row and [fewer searches](join-searches.md). That is one run each, on a busy machine.
+In two more alternating pairs there, `7183802b` sent 1.45 and 1.73 million with a delivery p99 of over 5 s, and a build with the chosen design 2.79 and 2.76 million with 124 and 130 ms. That build also had the new driver and flush policy.
 
 The simulator now charges 2 µs for a ranked turn. In `overload_collapses`, a hub is 90 to 93% loaded with 13,200 frames a second:
 
