@@ -93,7 +93,7 @@ fn interest_leaves_a_starved_hub_once_and_returns_after_its_recovery() {
     });
 }
 
-/// The shortage begins on the hosts within 200 ms, and differs between them by up to a factor of two.
+/// The shortage begins on the hosts within 200 ms, differs between them by up to a factor of two, and ends at once.
 #[test]
 fn nothing_moves_if_every_hub_is_starved() {
     run_cases(iproduct!([2, 4], [5, BUSY_LOOP_COUNT, 20]), |simulation, &(hub_count, busy_loop_count)| {
@@ -106,6 +106,8 @@ fn nothing_moves_if_every_hub_is_starved() {
             simulation.run_for(millis(25))?;
         }
         simulation.run_for(seconds(20))?;
+        mesh.hosts.iter().for_each(|host| simulation.world.set_busy_loop_count(*host, 0));
+        simulation.run_for(seconds(5))?;
         check_at_most("detections", count_detections(&simulation.world), 0)?;
         check_at_most(
             "upstream changes",

@@ -87,7 +87,8 @@ impl HostMonitor {
                     && peer.input_delay <= delay / MIN_DELAY_RATIO
                     && usize::from(peer.run_percent) + added_percent <= MAX_TARGET_RUN_PERCENT
             };
-            let is_slow = delay >= MIN_SLOW_DELAY
+            // After a shortage that all have shared, the median of one relay is the last to fall.
+            let is_slow = delay.min(self.period_delays[0]) >= MIN_SLOW_DELAY
                 && now >= self.hold_down_until
                 && 3 * peers.iter().filter(is_fast).count() > 2 * peer_count;
             self.slow_until = is_slow.then_some(now + RETURN_DELAY);
@@ -165,6 +166,21 @@ impl Relay {
         if monitor.get_added_cost() != old_cost {
             context.statistics.add(Counter::SlowHostDetections, report.is_slow.into());
             self.apply_transit_cost(node);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cost_is_raised_only_while_the_delay_lasts() {
+        for (delays_ms, expected_cost) in [([40, 40, 40, 0, 0], SLOW_HOST_COST), ([0, 0, 40, 40, 40], 0)] {
+            let period_delays = delays_ms.map(Duration::from_millis);
+            let mut monitor = HostMonitor { period_delays, ..HostMonitor::default() };
+            monitor.update_state(Timestamp::ZERO, &[HostLoad::default(); 3]);
+            assert_eq!(monitor.get_added_cost(), expected_cost, "{delays_ms:?}");
         }
     }
 }
