@@ -10,8 +10,8 @@ use crate::load_fixtures::*;
 
 const ORIGIN_COUNT: usize = 4;
 const EDGE_COUNT: usize = 6;
-/// Each wake-up then waits for 30 ms, which is far from the lag at which R9 moves interest.
-const BUSY_LOOP_COUNT: usize = 10;
+/// Each wake-up then waits for 60 ms, which is far from the lag at which R9 moves interest.
+const BUSY_LOOP_COUNT: usize = 20;
 
 /// Two regions, each with equal hubs that are peers. Each hub has a link to one of the other region.
 /// The first region has the origins, and the second the edges of the viewers.
@@ -96,7 +96,7 @@ fn interest_leaves_a_starved_hub_once_and_returns_after_its_recovery() {
 /// The shortage begins on the hosts within 200 ms, differs between them by up to a factor of two, and ends at once.
 #[test]
 fn nothing_moves_if_every_hub_is_starved() {
-    run_cases(iproduct!([2, 4], [5, BUSY_LOOP_COUNT, 20]), |simulation, &(hub_count, busy_loop_count)| {
+    run_cases(iproduct!([2, 4], [5, 10, BUSY_LOOP_COUNT]), |simulation, &(hub_count, busy_loop_count)| {
         let mesh = Mesh::start(simulation, hub_count)?;
         let change_count = simulation.world.sum_relay_counter("upstream_changes");
         for (index, host) in mesh.hosts.iter().enumerate() {

@@ -22,7 +22,7 @@ const PERIOD_COUNT: usize = 5;
 /// Two heartbeats, which may be early.
 const MIN_PERIOD: Duration = Duration::from_millis(450);
 /// A join passes a relay twice in each direction, and its slowest passes take several times the mean.
-const MIN_SLOW_DELAY: Duration = Duration::from_millis(12);
+const MIN_SLOW_DELAY: Duration = Duration::from_millis(24);
 /// A neighbour is fast if its delay is at most this relay's divided by this.
 const MIN_DELAY_RATIO: u32 = 3;
 /// A delay of the input of a thread that waits less for a core is that of its links, which R9 handles.
@@ -32,7 +32,10 @@ const MAX_TARGET_RUN_PERCENT: usize = 65;
 const MAX_RUN_PERCENT: u8 = 85;
 /// One in this many neighbours is assumed to be an equal of this relay, and to take a part of its work.
 const NEIGHBOURS_PER_EQUAL: usize = 4;
-/// The run time is reported in these steps.
+/// Fewer than one in this many neighbours may have raised their costs or be unusable. Cores are paired across regions, so
+/// each that is avoided also idles its partners, and a raised cost is advertised for every origin.
+const NEIGHBOURS_PER_AVOIDED: usize = 10;
+/// The reported run time is rounded up to this.
 const RUN_PERCENT_STEP: u8 = 10;
 
 #[derive(Debug, Default)]
@@ -72,24 +75,24 @@ impl HostMonitor {
     fn build_report(&self) -> HostLoad {
         HostLoad {
             input_delay: round_delay(self.compute_delay().max(self.period_delays[0])),
-            run_percent: self.run_percent as u8 / RUN_PERCENT_STEP * RUN_PERCENT_STEP,
+            run_percent: (self.run_percent as u8).min(100).next_multiple_of(RUN_PERCENT_STEP),
             is_slow: self.slow_until.is_some(),
         }
     }
 
-    /// `peers` has the load of each usable neighbour that is no edge.
+    /// `peers` has the load of each neighbour that is no edge. An unusable one counts as slow.
     fn update_state(&mut self, now: Timestamp, peers: &[HostLoad]) {
         let (delay, peer_count) = (self.compute_delay(), peers.len());
         let Some(slow_until) = &mut self.slow_until else {
             let added_percent = self.run_percent as usize / peer_count.div_ceil(NEIGHBOURS_PER_EQUAL).max(1);
             let is_fast = |peer: &&HostLoad| {
-                !peer.is_slow
-                    && peer.input_delay <= delay / MIN_DELAY_RATIO
+                peer.input_delay <= delay / MIN_DELAY_RATIO
                     && usize::from(peer.run_percent) + added_percent <= MAX_TARGET_RUN_PERCENT
             };
             // After a shortage that all have shared, the median of one relay is the last to fall.
             let is_slow = delay.min(self.period_delays[0]) >= MIN_SLOW_DELAY
                 && now >= self.hold_down_until
+                && NEIGHBOURS_PER_AVOIDED * peers.iter().filter(|peer| peer.is_slow).count() < peer_count
                 && 3 * peers.iter().filter(is_fast).count() > 2 * peer_count;
             self.slow_until = is_slow.then_some(now + RETURN_DELAY);
             return;
@@ -147,9 +150,10 @@ impl Relay {
 
         let peers = links.map(|id| &sessions[Slot::from(*id)]).filter(|session| is_transit_relay(session));
         let get_load = |session: &Session| {
-            monitor.reports.get(&session.id).map_or_else(HostLoad::default, |loads| loads[0])
+            let load = monitor.reports.get(&session.id).map_or_else(HostLoad::default, |loads| loads[0]);
+            HostLoad { is_slow: load.is_slow || !session.is_usable, ..load }
         };
-        let peer_loads = Vec::from_iter(peers.clone().filter(|session| session.is_usable).map(get_load));
+        let peer_loads = Vec::from_iter(peers.clone().map(get_load));
         let old_cost = monitor.get_added_cost();
         monitor.update_state(now, &peer_loads);
         let report = monitor.build_report();
@@ -181,6 +185,19 @@ mod tests {
             let mut monitor = HostMonitor { period_delays, ..HostMonitor::default() };
             monitor.update_state(Timestamp::ZERO, &[HostLoad::default(); 3]);
             assert_eq!(monitor.get_added_cost(), expected_cost, "{delays_ms:?}");
+        }
+    }
+
+    #[test]
+    fn cost_is_not_raised_once_a_tenth_of_the_neighbours_have_raised_theirs() {
+        for (slow_count, expected_cost) in [(2, SLOW_HOST_COST), (3, 0)] {
+            let period_delays = [Duration::from_millis(40); PERIOD_COUNT];
+            let mut monitor = HostMonitor { period_delays, ..HostMonitor::default() };
+            let peers = Vec::from_iter(
+                (0..27).map(|index| HostLoad { is_slow: index < slow_count, ..HostLoad::default() }),
+            );
+            monitor.update_state(Timestamp::ZERO, &peers);
+            assert_eq!(monitor.get_added_cost(), expected_cost, "{slow_count} neighbours are slow");
         }
     }
 }
