@@ -22,4 +22,7 @@ A label for each broadcast would be unbounded, so a scrape counts the open sessi
 | 50 viewers with audio, WebTransport | 169, 223, 167 | 223, 184, 167 |
 | 50 viewers with audio, WebSocket | 391, 379, 266 | 379, 305, 301 |
 
+Seven more runs with audio gave ratios of the medians of 1.01 on WebTransport and 0.94 on WebSocket, with ranges that overlap (216 to 305 before, and 164 to 281 after).
+A cost of a few percent on WebSocket with audio is therefore possible, and needs a quiet machine to settle.
+
 moq-transport sessions are served inside the MoQ library, and have no records.
