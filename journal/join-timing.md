@@ -4,7 +4,7 @@
 
 At full size, cold joins had a p99 of 451 ms above their round trip even on the hosts that lost no CPU. One slow relay delays everyone behind it, and no report said which.
 
-## Built: what the subscriber sees
+## First step: what the subscriber sees
 
 The replay report divides the slowest 1% of joins at two events that every subscriber has, so it needs no message and costs the relays nothing.
 
@@ -14,33 +14,53 @@ The replay report divides the slowest 1% of joins at two events that every subsc
 | Marker to first frame | The edits on their way to a relay that has the track, and the open group on its way back |
 | First frame to the newest group | A live stream that lags somewhere between the origin and the edge |
 
-It names the edge and the origin of the five worst joins, and gives the load of the hosts with the slowest joins in that second. It cannot tell the hubs of one path apart, and operators do not get it.
+That cannot tell the hubs of one path apart, and operators do not get it.
 
-## Designed, not built: each relay times its own hop
+## Each relay times its own hop
 
 | Option | Why not |
 |---|---|
-| A trace id and timestamps in `EDIT` and `ANNOUNCE` | Relays merge the demand of many viewers into one edit, and batch it, so an id has to be kept for each prefix. A sample must be chosen before it is known to be slow, so 1% sampling finds 1% of the slowest. Times need synchronized clocks. |
+| A trace id and timestamps in `EDIT` and `ANNOUNCE` | Relays merge the demand of many viewers into one edit, and batch it, so an id has to be kept for each prefix. A sample must be chosen before it is known to be slow, so 1% sampling finds 1% of the slowest. |
 | A probe along the path, as `trackmesh trace` does | It measures the queues of a later moment, and a goal lasts a second. |
-| **Local spans, joined afterwards by origin and prefix** | Chosen. No wire change, so it works in a mesh of mixed versions, and a relay keeps a span once it knows that it was slow. |
+| The upstream's stages in an optional message after each `SYNCED` | The edge would have whole paths, and nothing would be crawled. It adds bytes to every join on every link, and a worker would need its core's state. |
+| **Local spans, joined afterwards** | Chosen. No wire change, so it works in a mesh of mixed versions. |
 
-A relay has one *span* for each downstream edit that adds a prefix. All its times are on that relay's clock:
+A *span* is one added prefix on one session, from `EDIT` to `SYNCED`. A relay has those that it serves and those that it requests, and no reference between them. [The manual](../docs/operations.md#trace---slow-joins) has the stages.
 
-| Time | Taken |
-|---|---|
-| `read_at` | When an I/O thread read the bytes. The driver must pass it with the input, because the wait for the protocol thread is the likeliest cause. |
-| `applied_at` | At the cut |
-| `requested_at` | When the upstream edit that first covers the prefix is encoded. None for a cached join. A join that finds that edit in flight refers to it. |
-| `marker_at`, `listed_at` | At that edit's `MARKER`, and its first record or `SYNCED`, each with its own `read_at` |
-| `encoded_at`, `written_at` | When the first record for the downstream session is encoded, and when the socket has accepted it |
+The first design had seven times in each span, two of them from the driver. Two are enough:
 
-The relay's own share is the span less `listed_at - requested_at`. That interval, less the upstream's span, is the link and the kernel's queues, and the session's round trip is its limit.
-Only differences on one clock occur. The thread's wait for a core in that interval, which the CPU monitor already samples, separates a busy relay from a starved one.
+- **`SYNCED` in place of the first record.** There is exactly one for each session, scope and prefix, so nothing is done for each track. What follows it is the subscriber's `first_frame` stage.
+- **No read or write time from the driver.** A starved relay's input waits in the socket, before any thread reads it, so `read_at` would have missed the commonest cause. The time between one relay's encoding and the next one's decoding is a stage, less half of the round trip.
+  It belongs to the receiver, whose thread's load says whether it was busy or starved.
+- **Wall clocks divide a link's time between its two directions.** Every stage is clamped to the enclosing span, so an offset changes no total.
+- **Spans are paired when they are read**, outside the lock: a served span waited for the last overlapping request that ended within it. `(peer, edit_id, prefix)` then finds the upstream's span.
 
-- **Cost.** The responder already times markers and joins for its histograms. A span adds four stores to that state for each edit, not for each track, and nothing for each frame.
-- **Retention.** Histograms of the three shares go to `/metrics`. A ring keeps the 16 slowest spans of each of the last 60 s, and one in 256 of the others, in under 100 KiB that is allocated on first use.
-- **Joining.** A span has the upstream's relay id, and both edit ids. `GET /v1/joins?edit_id=N&peer=ID` finds the next span. The cause of a slow join is slow itself, so its relay has kept it, unless 16 others were slower there, and then its histogram for that second answers.
-  `trackmesh trace --slow-joins` follows those links. `replay-host` reads each relay's ring at the end, and `merge` joins them.
-- **Tests.** In the simulator, a host with a long slice or a link with a queue on a chain of three relays must get at least 80% of the excess attributed to it.
+Open served spans are in the responder, because a session changes threads. Ended ones are in each thread's `Context`, and a worker lends its history to the core during an exclusive section.
 
-The order of work is: `read_at` in the endpoint's input, the spans and histograms, the admin endpoint, and then the two readers. It was not built yet because the responder, the flush policy and the I/O threads, which it instruments, were being replaced.
+## What failed
+
+| Attempt | Result | Change |
+|---|---|---|
+| Keeping only the 16 slowest spans of each second | On paper: the fast hop behind a slow link is missing, so the link's direction is unknown. Across an ocean every cold span is slow. | All spans of the last 45 s, up to 16,384 |
+| A ring bounded only by count | Three memory tests failed: a quiet relay grew for hours. | Expiry by age too |
+| The session's round trip | It is measured once, at the handshake, so a starved host's delay counted as `link`. | The fastest marker |
+| Looking for a failed upstream among the requests that had ended | A frozen hub keeps its interest (R8), so its request was still open, and the edge was blamed for 628 ms. | Open requests count. |
+| A scheduled read 1 s after the trace | A replay on one machine can finish sooner, and every join was `untimed`. The test had used two hosts. | The shard awaits it. |
+
+A host cannot know which of its joins are among the slowest 1% of all. Each bucket of black-screen time therefore keeps the 128 joins with the lowest hash, which merges in any order, and the report weights them by the bucket's count.
+
+## Accuracy and cost
+
+In the simulator, a pause of 300 ms at each relay of a chain, in either direction, gives that relay and stage over 270 ms. With 3 of 60 real relays stopped for 60% of the time, those three had 153 of the 163 ms that the slowest 1% spent beyond their links.
+
+The functions of `join_timing` had 0.10% of the relays' profile samples in a match night of 80 relays, and 0.13% on a one-core hub with 1,500 viewers and 1,470 edits a second.
+That omits the inlined hooks, and one allocation for each edit. I made no run without the code.
+
+At full size, 0.9 of the 956 ms of the mean slow join were `untimed`. [The table](slow-hosts.md#at-full-size) is with the reaction that it led to.
+
+## Not covered
+
+- `first_frame` and `newest_group` name no relay. They are large when the live stream lags or the subscriber's own thread is starved.
+- `no_answer` does not tell a failed upstream from one that the relay has left for lag or for its cost.
+- A prefix with several origins is followed to the one that answered last, which may not be that of the track.
+- There is no histogram of the stages in `/metrics`.

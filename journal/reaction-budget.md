@@ -87,8 +87,7 @@ The edges leave a throttled hub within 2.2 s, against 2.4 s before.
 
 ## Next
 
-1. **Edges on a busy host do not move at all.** In T18 an edge runs for about 7% of the time and waits for about 17%, by the host's totals. That counts as a shortage, so it leaves no hub, and an idle hub is no target.
-   The threshold should be 40% while the cores that the process may use have idle time, and 10% otherwise. That needs the idle time of the affinity mask, in the simulator too.
+1. Edges on a busy host did not move at all, because waiting for a core for 10% of the time counted as a shortage. [It is now 40%](slow-hosts.md#edges-on-busy-hosts) while the host has idle cores.
 2. `SEEK`, recall retries and reconnects take no tokens. None dominated any run here, but the full-size run with every relay an origin had 2.3 million `SEEK`s. A later run on 250 hosts had 24,000 in 13 s.
 3. A reader that waits for the restart of its other hub still sets penalties, which can promote edges (R11).
 
