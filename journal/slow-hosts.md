@@ -65,7 +65,7 @@ The round trip is 88 ms. A relay has lost its interest 3 to 4 s after its first 
 
 ### At full size
 
-The `full` trace ran once on 250 hosts at `5ce9af0b`, which also had the first worker threads and longer flushes. Its p99 was 655 ms, against 442 before, on other hosts that lost more. **So no gain is shown at full size.**
+The `full` trace ran once on 250 hosts at `5ce9af0b`, which also had the first worker threads and longer flushes. Its p99 was 655 ms, against 442 before, on other hosts that lost more.
 
 | The mean join of the slowest 1% waited for | ms |
 |---|--:|
@@ -81,12 +81,16 @@ The other cores there sent 150,000 to 300,000 frames a second. Duplicate bytes r
 
 `origins` collapsed in that run. Its joins took 2.9 s in second 2, before any cost can be raised, but 58 later changes were each advertised for 2,000 origins.
 
+The cause was the start of worker threads. On further hosts, `origins` at the same commit with `threads = 1` had no violation, a p99 of 344 ms and a worst second of 590, where `7183802b` had 2,641 violations and 655 ms; one run each.
+It had 51 raised costs, 0.002% duplicate bytes, and per-second p99s of 287 to 344 ms from second 8. **That is the gain of all changes between those commits; R13's own share at full size is not measured.**
+Beside 165 ms of links, its mean slow join waited 90 ms at hubs, 73 at cores, 48 at edges and 51 for an upstream that was then left. At the hubs, 54 ms were at threads that ran for over half of the time.
+
 ## Edges on busy hosts
 
 An edge at full size runs for 5% of the time and waits for 8 to 22%, on a host that is half idle. Waiting for 10% counted as a shortage, so many edges never left a lagging hub. The limit is now 40% while the host's cores are 20% idle.
 Under an affinity mask or a quota the idle time is unknown, and it stays 10%. In the simulator, such an edge leaves a throttled hub within 5 s; before, it stayed for all 12.
 
-That shortage was also a brake. In the collapse of `origins`, relays made 41,000 moves and 9,200 penalties after second 4, and I do not know how many of them this change allowed.
+That shortage was also a brake. In the collapse of `origins`, relays made 41,000 moves and 9,200 penalties after second 4, and I do not know how many of them this change allowed. With `threads = 1` they made 1,344 and 3 in the whole run.
 
 ## Tried for the CPU of lightly loaded relays
 
