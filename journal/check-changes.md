@@ -238,3 +238,51 @@ An independent model reviewer, which wrote none of them, read every change to an
 | The gateway's tests of steering (c40d62a6) | As strict: they are skipped only outside Linux, where there is no steering. |
 | Renames in the oracle and the promise check (081f37a6) | As strict: no rule changed. |
 | Other test files, and `cases.txt` | Additions only. The new `backup_replaces_a_stall_during_an_outage_of_the_only_relay` skips its continuity check if an uplink cut ends the backup as `lost`. |
+
+## Changes from 7183802b to 33175586
+
+An independent model reviewer, which wrote none of them, read every change to an existing check, and ran nothing. The verdicts are model-labelled.
+No checker or oracle has a new excuse for an existing promise, and no existing seed has other faults.
+
+### Less strict
+
+| Change | What is no longer checked or reported |
+|---|---|
+| `interruption_ms` and `longest_stall_ms` (582faa85) | An interruption starts at most 1 s before the next frame is due. That is right for a sparse track, but `get_frame_time` also includes the publisher's pauses: a pause of 10 s at 30 fps now counts as about 1 s. `get_scheduled_time` would keep it. No violation depends on the value. |
+| `busy_thread_or_host_spreads_few_writes_over_the_longest_delay` (f03225c0) | Its host's load fell from 0.9 to 0.35, exactly where the new policy begins to stretch delays, and it has 9 links. A new test allows the former case 120 ms instead of 40, and 200 ms at a load of 1, with fewer writes. The bound on a burst is not checked there. |
+| `thread_that_shares_the_store_reads_records_before_their_commit` (8a0db7ba) | It compares one record instead of 999, so none beyond the first segment. A wrong record makes it hang instead of fail. |
+| The expected failures `late-start-701524` and `late-start-805287` (35db0dd3) | Nothing runs these two scenarios. One scripted expected failure of bug 631 replaces them, and bug 260 left the known issues as its duplicate, not by a fix. |
+| The case of bug 553 (4f7e3254, f9ddf09f) | The fixed variant `finished` lost its row, so no case runs it on moq-transport 22; a new test of the gateway has a finished track. The new variant `open` accepts empty answers, so it would pass if no fetch printed anything. |
+| The balancer's model (5eed5866) | The mechanism changed, but so did the limits: 6 s instead of 1 s to spread a load, 4 s instead of 3 s for the mean load, and 4 threads instead of 3 for the middle load. |
+| `close_during_a_move_is_reported_when_the_socket_returns` (5eed5866) | A move is now an asynchronous order, so the close may precede every move. The assertions are the same, and all shards get an order. |
+| The counters that `seeds.rs` must reach (70a7f1d2) | It exempts the new `slow_host_detections`, so no fixed seed needs to reach that mechanism. No earlier counter is exempt. |
+
+### Removed mechanisms
+
+| Change | Verdict |
+|---|---|
+| Five tests of `LogReader` in `cache/tests.rs` (8a0db7ba) | They went with that type, which only tests used. The model of the buffer's memory ordering remains. |
+| `opposite_moves_do_not_select_the_same_sessions` (5eed5866) | It went with the scheduler. `session_that_has_moved_is_not_selected_before_its_first_turn` covers its purpose. |
+| The balancer's assertion that the protocol thread keeps no socket (5eed5866) | That thread is now worker 0. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The scenarios of bugs 258 and 259, and the tests of 638 and 707 | Stricter: the unchanged files and cases must pass. The remainder of 707 has a new expected failure. |
+| `open_bugs.txt` without 580 and 920 | Their cases must pass. Neither has a `!`, but both have a new test in CI. |
+| The oracle's switches, and `switched` in the tests' history | As strict: without a switch, the rules and the demand are the same. |
+| Simulated workers | As strict: there are none by default, and they have their own generator. |
+| Simulated hosts (620e0bab) | As strict: they report idle time, as a real host does. Costs and scheduling are the same. |
+| `succession.rs`, `load_routing.rs`, `small_caches.rs`, `grants.rs`, `replay.rs`, `phases.rs` | Stricter: every former case remains, with more cases or assertions. |
+| `sessions_that_keep_moving_between_threads_lose_no_byte` | As strict: a shard gets no order while it has one, and the test now requires moves. |
+| The roles in a replay's report | As strict, but figures by role are not comparable with earlier ones: in a trace with transit costs, a hub with a client is no longer an edge. |
+| The replayer (de40a41b, 914bcfbf) | As strict, but it serves its clients in turn and uses no huge pages. Both change measured times, so a comparison needs one replayer for both versions. |
+| `peers/hub`, `benches/hub.rs` and the throttle | As strict with the default options. Only the new `output_mb` permits gaps. |
+| `moq_lite.py` (5ce9af0b) | As strict: a close without a response counts as the reset that its caller already accepted. |
+| Other test files | Additions, moves and new signatures. |
+
+### Failures without a test or a known-issues row
+
+`false-interruption-1320` ([rendition-switch.md](rendition-switch.md)), and from [worker-responders.md](worker-responders.md) the seeds 20128, 104676 and 115973, six seeds that also fail without workers, and 17 scenarios that fail with `SIM_WORKERS=2`.
+A relay under load uses workers, but nearly all scripted scenarios run without them.
