@@ -1,4 +1,4 @@
-# The league night at full size, with origin filters
+# Runs on 250 hosts, from origin filters to worker threads
 
 ## Question
 
@@ -64,3 +64,61 @@ The median host sent 33 MB/s. The slowest 1% of joins waited 199 ms for their ma
 Worker threads, a flush policy for large meshes, slower heartbeats on idle links, two fixes of the opening and the avoidance of slow hosts followed from those runs. None has run on more than 32 cores.
 Do they remove the opening's regression and two thirds of the relay CPU, and which hop do the slowest joins wait at, now that relays time their hops? And can 200 edges carry a million viewers of the cup final, and what limits them?
 The same 250 hosts answer both, since a host carries about one edge of the cup final.
+
+## Results at `5ce9af0b`
+
+The same method on two further sets of hosts. Rows are in the order of the runs, and each ran once.
+
+| Hosts | Trace | Build | Violations | Gaps | Black screen p50 | p99 | Worst second | Delivery p99 | Relay CPU, s | Control GB | Stolen, % of a host |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Second | `full` | `a244c1b` | A relay aborted | | | 1,638 | | | | | |
+| | `full` | `5ce9af0b` | 92 | 0 | 31 | 655 | 1,671 | 459 | 6,981 | | 11/38/70 |
+| | `origins` | `5ce9af0b` | 893,321 | 97 | 508 | 25,690 | 30,409 | 3,932 | 14,673 | 22.0 | 17/46/67 |
+| | `double` | `5ce9af0b` | 327,343 | 21,160 | 229 | 7,078 | 10,224 | 5,898 | 12,436 | 30.7 | 9/31/66 |
+| Third | `origins` | `5ce9af0b`, `threads = 1` | **0** | 0 | 23 | **344** | 590 | 287 | 6,260 | 3.3 | 9/33/70 |
+| | `origins` | `7183802b` | 2,641 | 16 | 37 | 655 | 1,212 | 426 | 7,107 | 4.5 | 10/38/66 |
+| | `origins` | `5ce9af0b` | 1,159 | 12 | 24 | 623 | 1,343 | 410 | 6,759 | 3.8 | 7/31/67 |
+
+The baseline's p99 is from the 249 hosts that reported; its panic message was not kept. The third set answered one question: whether worker threads, or one of the other changes, caused the collapse on the second.
+
+**Worker threads were the regression, and the other changes a gain.** A relay started workers when its thread was 60% busy, and waiting for a core counted as busy. So hubs and cores on starved hosts started them in the opening's routing flood, which no worker can share.
+In the first 4 s of the collapsed run, 59,000 sessions moved between threads, and workers waited 208 s for the lock. Joins had a p99 of 2.9 s in their first second. By second 17, 34,000 sessions had become unusable and 16,000 had closed, and the mesh did not recover.
+A rehearsal with 200 relays on 25 of those hosts showed none of it. [The rule for starting workers](worker-threads.md) changed as a result.
+
+**What sustains that collapse is still there**: closes, 10 million path retractions in each 4 s, and retried claim requests feed each other. With `7183802b`, the third set shows its beginning in the last 10 s.
+
+### Where the time goes in `origins`, on one thread
+
+| Seconds | Joins, p50 and p99 | A host's slowest join | Busy, % | Stolen, % | Edge thread runs; waits for a core, % | Hub | Core |
+|---|---|---|---|---|---|---|---|
+| Idle, before the first frame | | | 4/6/10 | 1/10/42 | 0/0/1; 0/0/3 | 1/2/3; 0/0/2 | 0/0/1; 0/0/0 |
+| 2 to 4, the opening | 88, 541 | 807/1,725/3,288 | 42/49/55 | 8/44/75 | 7/8/30; 6/21/43 | 50/59/77; 11/19/28 | 34/40/47; 11/25/33 |
+| 4 to 18, two goals | 23, 336 | 558/1,289/3,950 | 44/51/60 | 8/36/69 | 7/8/40; 6/18/44 | 51/57/66; 15/20/25 | 35/46/57; 13/22/28 |
+| 18 to 20, a goal and a hub's crash | 20, 336 | 346/860/2,574 | 43/50/61 | 6/37/68 | 7/8/50; 5/17/59 | 45/56/82; 14/22/32 | 28/40/52; 10/20/35 |
+| 23 to 28 | 20, 311 | 391/680/1,946 | 43/49/55 | 6/34/72 | 6/7/53; 5/14/50 | 44/54/86; 14/22/32 | 28/37/48; 9/18/29 |
+
+In seconds 4 to 18, edges used 122 cores, hubs 46, cores 33, the replayers 128, and tunnels and the kernel 206; the hypervisor took 179. The idle mesh sends 0.6 million TCP segments a second, against 3.0 at `a244c1b`.
+The mean join of the slowest 1% took 458 ms: 165 on links, 82 until a hub read its edit or answer, 60 until a core did, and 51 waiting for a hub or core that gave no answer. The worst second is the opening.
+Relay CPU is 0.81 of `a244c1b`'s in `full` on the first hosts, where T1 asks for a third. Edges are 61% of it.
+
+### A million viewers
+
+`trackmesh bench generate cup-final --viewers 1000000 --edges 200 --hubs 16`, once, at `5ce9af0b`, on 249 of the second hosts in four regions, 88 to 250 ms apart. Each edge shared 5 cores with its 5,000 viewers.
+
+| Violations | Gaps | Lost tracks | Black screen p50 | p99 | Worst second | Delivery p50 | p99 | Frames delivered | Relay CPU, s |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 203,906 | 38,844 | 46 | 14 | 9,175 | 19,399 | 156 | 2,064 | 2.18 billion | 11,101 |
+
+| Seconds | Joins, p50 and p99 | A host's slowest join | Busy, % | Stolen, % | Waiting for a core, % |
+|---|---|---|---|---|---|
+| Idle, with all sessions open | | | 14/22/30 | 3/37/69 | 1/8/38 |
+| 2 to 12, the arrival | 11, 11,272 | 3,735/10,410/49,544 | 55/62/71 | 9/36/62 | 53/95/164 |
+| 14 to 15, a goal | 28, 4,325 | 343/4,662/37,667 | 70/80/88 | 7/36/66 | 94/125/170 |
+| 27 to 28, a goal | 12, 17,826 | 210/2,319/24,724 | 65/76/87 | 7/38/66 | 76/120/177 |
+
+The median host is 70% busy at a goal, so one that loses 40% of its CPU cannot carry its viewers. The 13 such hosts recorded 96% of all findings. Their replayers are starved with their edges, so a fallback cannot help those viewers.
+The arrival also took seconds on healthy hosts, which is not diagnosed; edges and hubs had started workers by the old rule. A rehearsal with 80,000 viewers on 25 hosts had no violation, and a worst second of 819 ms.
+
+## Third question
+
+Does the new rule for starting workers give, under default settings, the result of `threads = 1`? Only this size showed the regression.
