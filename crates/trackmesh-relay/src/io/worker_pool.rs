@@ -39,6 +39,7 @@ pub(super) struct WorkerPool {
     pub shards: Vec<Arc<ShardHandle>>,
     /// For each shard, as of the last section.
     session_counts: Vec<usize>,
+    record_duration: Duration,
     next_sample_at: Timestamp,
     next_review_at: Timestamp,
 }
@@ -53,6 +54,7 @@ impl WorkerPool {
             local_workers,
             shards: vec![core_shard],
             session_counts,
+            record_duration: Duration::ZERO,
             next_sample_at,
             next_review_at,
         }
@@ -100,6 +102,7 @@ impl WorkerPool {
     }
 
     pub fn count_sessions(&mut self, state: &RelayState) {
+        self.record_duration = state.core.estimate_record_output_time();
         self.session_counts.clear();
         self.session_counts.extend(state.shards.iter().map(|shard| shard.session_count));
     }
@@ -121,6 +124,7 @@ impl WorkerPool {
             backlog_duration: Duration::from_micros(shard.backlog_micros.load(Relaxed)),
         }));
         workers.resize(workers.len().max(LOCAL_SHARD + 1), WorkerSample::default());
+        let core_duration = workers[CORE_SHARD].busy_duration;
         let serial_duration = workers.drain(..LOCAL_SHARD).map(|shard| shard.busy_duration).sum::<Duration>();
         let serial_duration = serial_duration.saturating_sub(core_output_duration);
         workers[0].busy_duration += core_output_duration;
@@ -129,7 +133,15 @@ impl WorkerPool {
         let (protocol_cpu_duration, lock_wait) = (read_thread_cpu_time(), shared.lock.shared_wait.get());
         self.balancer.add_sample(
             now,
-            LoadSample { serial_duration, protocol_cpu_duration, lock_wait, workers, is_moving },
+            LoadSample {
+                core_duration,
+                record_duration: self.record_duration,
+                serial_duration,
+                protocol_cpu_duration,
+                lock_wait,
+                workers,
+                is_moving,
+            },
         );
         if let Err(error) = self.start_workers(shared, poller) {
             log_limited!(warn, 1, %error, "cannot start a worker thread");
@@ -179,7 +191,7 @@ impl WorkerPool {
         if thread_count == 1 {
             let used_shards = used_shards.filter(|index| *index != CORE_SHARD);
             return used_shards
-                .for_each(|index| order_move(index, Selection::All, CORE_SHARD..=CORE_SHARD, false));
+                .for_each(|index| order_move(index, Selection::All, CORE_SHARD..=CORE_SHARD, true));
         }
         let other_shards = LOCAL_SHARD + 1..=LOCAL_SHARD + thread_count - 1;
         if self.session_counts[CORE_SHARD] > 0 {
