@@ -9,13 +9,14 @@ use std::time::Duration;
 use trackmesh_proto::Timestamp;
 
 /// Workers start when the protocol thread runs for this share of the time, and has lately had [`MIN_RUN_RATIO`].
-const START_CPU_LOAD: f64 = 0.7;
+const START_CPU_LOAD: f64 = 0.8;
 /// On a contended host a preempted holder of the lock delays every thread. There the thread must have been saturated for
 /// [`LASTING_LOAD_DURATION`], and have run for this share of that time.
 const CONTENDED_START_CPU_LOAD: f64 = 0.6;
 /// The estimated load of sending records that workers need to start, and to continue. Routing and cold joins run in
 /// exclusive sections, so workers would only take time from them.
-const START_RECORD_LOAD: f64 = 0.15;
+const START_RECORD_LOAD: f64 = 0.2;
+const CONTENDED_START_RECORD_LOAD: f64 = 0.3;
 const STOP_RECORD_LOAD: f64 = 0.1;
 /// Workers stop at once while the core has this load, if one thread can send their records.
 const MAX_CORE_LOAD: f64 = 0.5;
@@ -233,10 +234,12 @@ impl Balancer {
         let [busy_load, cpu_load, _, record_load] = self.lasting_loads;
         let needs_workers = match self.thread_count {
             1 => {
-                let is_saturated = (self.protocol_cpu_load >= START_CPU_LOAD
-                    && cpu_load >= MIN_RUN_RATIO * busy_load)
-                    || (busy_load >= SATURATED_LOAD && cpu_load >= CONTENDED_START_CPU_LOAD);
-                is_saturated && worker_load >= MIN_OUTPUT_LOAD && self.record_load >= START_RECORD_LOAD
+                let is_running =
+                    self.protocol_cpu_load >= START_CPU_LOAD && cpu_load >= MIN_RUN_RATIO * busy_load;
+                let is_starved = busy_load >= SATURATED_LOAD && cpu_load >= CONTENDED_START_CPU_LOAD;
+                worker_load >= MIN_OUTPUT_LOAD
+                    && ((is_running && self.record_load >= START_RECORD_LOAD)
+                        || (is_starved && record_load >= CONTENDED_START_RECORD_LOAD))
             }
             _ => total_load >= STOP_LOAD && record_load.max(self.record_load) >= STOP_RECORD_LOAD,
         };
@@ -399,7 +402,7 @@ mod tests {
 
     #[test]
     fn threads_share_a_load_and_stop_after_it() {
-        for (session_load, expected_thread_count) in [(0.35, 2), (1.0, 4), (4.0, 8)] {
+        for (session_load, expected_thread_count) in [(0.45, 2), (1.0, 4), (4.0, 8)] {
             let mut model = Model::new(8);
 
             model.run_load(6_000, 0.4, session_load);
@@ -429,7 +432,7 @@ mod tests {
         model.run_load(5_000, 0.5, 0.5);
         assert_eq!(model.session_counts, [SESSION_COUNT]);
         model.record_ratio = 0.7;
-        model.run_load(3_000, 0.3, 0.5);
+        model.run_load(3_000, 0.35, 0.5);
         assert!(model.balancer.get_thread_count() > 1);
 
         model.run_load(1_000, 0.7, 0.5);
