@@ -144,7 +144,7 @@ impl Publication {
 
     /// Rounds to a microsecond.
     #[inline]
-    fn get_scheduled_time(&self, frame_number: u64) -> Micros {
+    pub fn get_scheduled_time(&self, frame_number: u64) -> Micros {
         self.start.saturating_add((frame_number as f64 * SECOND as f64 / self.format.fps + 0.5) as Micros)
     }
 

@@ -265,7 +265,7 @@ impl TrackState {
             Delivery::Idle => return,
             Delivery::Starting(start) => start.started_at,
             Delivery::Running(cursor) => {
-                let due = oracle.trace.publications[cursor.publication].get_frame_time(cursor.next_frame);
+                let due = oracle.trace.publications[cursor.publication].get_scheduled_time(cursor.next_frame);
                 cursor.advanced_at.max(due.saturating_sub(SECOND))
             }
         };

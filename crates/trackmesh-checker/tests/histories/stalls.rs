@@ -36,6 +36,14 @@ fn counts_nothing_for_complete_delivery() {
 }
 
 #[test]
+fn interruption_includes_a_pause_of_the_publisher() {
+    let faults = create_encoder_faults(&[(4_990, "pause"), (15_000, "resume")]);
+    let history = History::with_five_groups(create_checker(&faults)).wait_until(6_000).interrupt_track();
+    let report = history.wait_until(15_000).receive_remainder(5).build_report();
+    assert!(report.interruption_ms.max >= 15_000.0 - LAST_FRAME_MS, "{:?}", report.interruption_ms);
+}
+
+#[test]
 fn interruption_of_a_sparse_track_starts_a_second_before_its_next_frame_is_due() {
     let mut publish = create_publish(0, "main", "/sparse/score");
     (publish["fps"], publish["group_frames"]) = (json!(0.04), json!(1));

@@ -378,9 +378,10 @@ mod tests {
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 // A segment that awaits its commit is not in the log, and the first has room for this record.
-                while !store[id].log.get(Seq(1)).is_some_and(|record| record.decode() == build_record(1)) {
+                while store[id].log.get(Seq(1)).is_none() {
                     std::thread::yield_now();
                 }
+                assert_eq!(store[id].log.get(Seq(1)).unwrap().decode(), build_record(1));
             });
             assert!((1..END_SEQ.0).all(|seq| append_record(&store, id, SUPPLIER, seq)));
         });
@@ -391,6 +392,9 @@ mod tests {
         let track = &store[id];
         let join = JoinPoint { seq: Seq(END_SEQ.0 - GROUP_LENGTH), group: END_SEQ.0 / GROUP_LENGTH - 1 };
         assert_eq!((track.head_seq, track.known_end, track.join), (END_SEQ, END_SEQ, join));
+        for seq in 0..END_SEQ.0 {
+            assert_eq!(track.log.get(Seq(seq)).unwrap().decode(), build_record(seq));
+        }
         assert_eq!(track.log.find_next_missing(Seq(0)), END_SEQ);
         assert_eq!(store.count_cache_bytes(), track.log.count_allocated_bytes());
     }
