@@ -69,3 +69,11 @@ writes smaller and dearer. It now ends when epoll reports room.
 
 We expected 12%, and 36% for video. The video gain did not appear. At these loads a write holds one or two frames, so no link becomes fast, and AES is only 15% of the profile, beside 13% for copying
 from the cache and 11% for the kernel's clearing of socket pages. A core that is 90% busy also turns saved time into smaller batches. We have not separated those causes.
+
+## Processors without AVX-512
+
+aws-lc-rs uses the vector AES instructions only with AVX-512, and ring only with AVX2. On Zen 3, AES-GCM was 31% of a hub's time with video, so such processors now use ring.
+
+ring encrypts only in place. With a copy before it, AES fell to 16%, but copying rose from 14 to 29%, in a run with 12 to 31% stolen: no gain. A relay therefore seals each full record within its batch. The content type borrows the
+next byte for a moment, and one `writev` joins the ciphertext with the headers and tags. A frame then cost 15.3 to 15.8 µs at 10,500 viewers in three runs, against 19.6 at 10,000 in one earlier run, with other changes between them.
+Sealing in place was not measured by itself, or on a processor with AVX-512.
