@@ -18,6 +18,12 @@ const CONTENDED_START_CPU_LOAD: f64 = 0.6;
 const START_RECORD_LOAD: f64 = 0.2;
 const CONTENDED_START_RECORD_LOAD: f64 = 0.3;
 const STOP_RECORD_LOAD: f64 = 0.1;
+/// A relay with this many subscribers mainly serves them, whatever it has sent: an overload lowers its output of records.
+/// It starts workers at this busy load, CPU load and load of output.
+const MIN_DENSE_SUBSCRIBER_COUNT: usize = 100;
+const DENSE_START_LOAD: f64 = 0.6;
+const DENSE_START_CPU_LOAD: f64 = 0.5;
+const MIN_DENSE_OUTPUT_LOAD: f64 = 0.1;
 /// Workers stop at once while the core has this load, if one thread can send their records.
 const MAX_CORE_LOAD: f64 = 0.5;
 const MAX_SINGLE_RECORD_LOAD: f64 = 0.4;
@@ -61,6 +67,7 @@ pub(super) struct LoadSample {
     pub core_duration: Duration,
     /// See [`trackmesh_proto::RelayCore::estimate_record_output_time`].
     pub record_duration: Duration,
+    pub subscriber_count: usize,
     /// The protocol thread's busy time that no worker could have taken.
     pub serial_duration: Duration,
     /// Its CPU time.
@@ -232,7 +239,14 @@ impl Balancer {
         // A further worker would only wait for the same sections.
         let total_load = self.serial_load + worker_load - self.lock_wait_load;
         let [busy_load, cpu_load, _, record_load] = self.lasting_loads;
+        let is_dense = self.last_sample.1.subscriber_count >= MIN_DENSE_SUBSCRIBER_COUNT;
         let needs_workers = match self.thread_count {
+            1 if is_dense => {
+                total_load >= DENSE_START_LOAD
+                    && self.protocol_cpu_load >= DENSE_START_CPU_LOAD
+                    && worker_load >= MIN_DENSE_OUTPUT_LOAD
+            }
+            _ if is_dense => total_load >= STOP_LOAD,
             1 => {
                 let is_running =
                     self.protocol_cpu_load >= START_CPU_LOAD && cpu_load >= MIN_RUN_RATIO * busy_load;
@@ -439,6 +453,14 @@ mod tests {
 
         assert_eq!(model.balancer.get_thread_count(), 1);
         assert_eq!(model.run_load(3_000, 0.5, 0.5), 0);
+    }
+
+    #[test]
+    fn overloaded_edge_on_a_contended_host_starts_workers() {
+        let mut model = Model { run_ratio: 0.7, record_ratio: 0.1, ..Model::new(8) };
+        model.sample.subscriber_count = SESSION_COUNT;
+        model.run_load(200, 0.3, 3.0);
+        assert_eq!(model.balancer.get_thread_count(), 8);
     }
 
     #[test]

@@ -48,6 +48,7 @@ pub(super) struct RelayState {
     /// What the core's `poll_writable` has returned since its shard last looked.
     pub writable_sessions: Vec<SessionId>,
     pub move_count: u64,
+    pub subscriber_count: usize,
     sessions: FxHashMap<SessionId, Session>,
     id_conflicts: mpsc::Sender<RelayId>,
 }
@@ -69,6 +70,7 @@ pub(super) struct WorkerState {
 struct Session {
     shard: usize,
     is_link: bool,
+    is_subscriber: bool,
     established_sender: Option<oneshot::Sender<EstablishedSession>>,
     closed_sender: oneshot::Sender<(ClosedSession, Connection)>,
     proof_sender: watch::Sender<Vec<u8>>,
@@ -83,8 +85,16 @@ impl SharedState {
     pub fn new(core: RelayCore, core_shard: &Arc<ShardHandle>, id_conflicts: mpsc::Sender<RelayId>) -> Self {
         let (workers, writable_sessions, move_count, sessions) = Default::default();
         let shards = vec![ShardState { handle: core_shard.clone(), session_count: 0 }];
-        let state =
-            RelayState { core, shards, workers, writable_sessions, move_count, sessions, id_conflicts };
+        let state = RelayState {
+            core,
+            shards,
+            workers,
+            writable_sessions,
+            move_count,
+            subscriber_count: 0,
+            sessions,
+            id_conflicts,
+        };
         let (section_duration, has_core_work, has_paused_input, core_deadline, open_requests, protocol_core) =
             Default::default();
         let (lock, protocol_notifier) = (RelayLock::new(state), core_shard.notifier.clone());
@@ -176,7 +186,10 @@ impl RelayState {
         let (proof_sender, certificate_proofs) = watch::channel(Vec::new());
         let (is_link, established_sender) = (is_relay_link(&options), Some(established_sender));
         let id = self.core.open_session(now, options);
-        self.sessions.insert(id, Session { shard, is_link, established_sender, closed_sender, proof_sender });
+        self.sessions.insert(
+            id,
+            Session { shard, is_link, is_subscriber: false, established_sender, closed_sender, proof_sender },
+        );
         self.core.handle_input(now, id, input);
         self.insert_session(now, id, Socket::new(connection, is_link), shard);
         OpenSession { id, established, closed, certificate_proofs }
@@ -238,6 +251,8 @@ impl RelayState {
         match event {
             SessionEvent::Established { session: id, peer, kind, token_identity } => {
                 let session = self.sessions.get_mut(&id).expect(SESSION_EXISTS);
+                session.is_subscriber = kind == PeerKind::Subscriber;
+                self.subscriber_count += usize::from(session.is_subscriber);
                 if kind != PeerKind::Subscriber && !replace(&mut session.is_link, true) {
                     self.shards[session.shard].handle.commands.push(Command::MarkAsLink(id));
                 }
@@ -254,9 +269,11 @@ impl RelayState {
                 final_output,
                 ..
             } => {
-                let Session { shard, closed_sender, .. } = self.sessions.remove(&id).expect(SESSION_EXISTS);
+                let Session { shard, is_subscriber, closed_sender, .. } =
+                    self.sessions.remove(&id).expect(SESSION_EXISTS);
                 let close = Box::new(ClosedSession { peer, token_identity, reason, is_remote, final_output });
                 self.shards[shard].session_count -= 1;
+                self.subscriber_count -= usize::from(is_subscriber);
                 self.shards[shard].handle.commands.push(Command::Close(id, close, closed_sender));
             }
             SessionEvent::CertificateReceived { session: id, proof } => {

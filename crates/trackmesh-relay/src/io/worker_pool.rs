@@ -40,6 +40,7 @@ pub(super) struct WorkerPool {
     /// For each shard, as of the last section.
     session_counts: Vec<usize>,
     record_duration: Duration,
+    subscriber_count: usize,
     next_sample_at: Timestamp,
     next_review_at: Timestamp,
 }
@@ -55,6 +56,7 @@ impl WorkerPool {
             shards: vec![core_shard],
             session_counts,
             record_duration: Duration::ZERO,
+            subscriber_count: 0,
             next_sample_at,
             next_review_at,
         }
@@ -103,6 +105,7 @@ impl WorkerPool {
 
     pub fn count_sessions(&mut self, state: &RelayState) {
         self.record_duration = state.core.estimate_record_output_time();
+        self.subscriber_count = state.subscriber_count;
         self.session_counts.clear();
         self.session_counts.extend(state.shards.iter().map(|shard| shard.session_count));
     }
@@ -136,6 +139,7 @@ impl WorkerPool {
             LoadSample {
                 core_duration,
                 record_duration: self.record_duration,
+                subscriber_count: self.subscriber_count,
                 serial_duration,
                 protocol_cpu_duration,
                 lock_wait,
