@@ -286,3 +286,6 @@ No checker or oracle has a new excuse for an existing promise, and no existing s
 
 `false-interruption-1320` ([rendition-switch.md](rendition-switch.md)), and from [worker-responders.md](worker-responders.md) the seeds 20128, 104676 and 115973, six seeds that also fail without workers, and 17 scenarios that fail with `SIM_WORKERS=2`.
 A relay under load uses workers, but nearly all scripted scenarios run without them.
+
+Two of those checks were then restored: a publisher's pause counts as a stall again, with a test, and the store's test compares every record.
+Not reviewed: the balancer's tests have other loads since the rule for starting workers changed (0.45 for two threads, which was 0.3, and a run ratio of 0.7, which was 0.6).

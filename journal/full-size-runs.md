@@ -122,3 +122,22 @@ The arrival also took seconds on healthy hosts, which is not diagnosed; edges an
 ## Third question
 
 Does the new rule for starting workers give, under default settings, the result of `threads = 1`? Only this size showed the regression.
+
+## Results at `da10e211`
+
+A fourth set of hosts, with default settings. They lost less CPU than the others, and some had older processors, so no row compares directly with those above. The limits for slow hosts are also tighter than at `5ce9af0b`.
+
+| Trace | Violations | Gaps | Black screen p50 | p99 | Worst second | Delivery p99 | Relay CPU, s | Control GB | Stolen, % of a host |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| `origins` | 1 | 0 | 26 | 360 | 516 | 303 | 7,373 | 3.1 | 3/18/67 |
+| `double` | 3,911 | 0 | 39 | 852 | 1,507 | 770 | 9,371 | 5.6 | 2/9/65 |
+
+`full` ran between them and has no score: I left too little time between runs, and one host missed the start. Its per-second p99 on the other hosts, whose tracks that host did not publish, reached 967 ms.
+
+**In `origins` the regression is gone.** No relay started workers before second 17. The violation is one telemetry track of one viewer, whose second frame was due at 3.5 s and missing at 6.9 s; it is not diagnosed.
+The mean join of the slowest 1% took 434 ms: 193 on links, 106 until a hub read its edit or answer, and 49 until a core did. A hub's thread ran 52% of the time and waited for a core 14%.
+
+**`double` is late, and recovers.** Its p99 was 1.1 to 1.5 s in seconds 3 to 12, and at most 360 ms from second 19. The hosts were 61% busy, and a hub's busiest thread ran 62% of the time.
+Hubs and cores started workers in the slow seconds, and those waited 125 s for the lock. Whether they helped or caused the delay needs a run with `threads = 1`.
+
+Next: hubs' input queues are the largest wait that is no link; the opening's routing flood sets the worst second; and edges use three fifths of the relay CPU.

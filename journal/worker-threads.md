@@ -89,5 +89,5 @@ no longer happens. That fix was not tested with stolen time.
 | 60% busy, 50% running, 10% in output | The figures above. But on 250 hosts that lose CPU time, hubs started workers for bursts of routing, which runs only in sections. `origins` collapsed once, and on other hosts had 1,159 violations, against none with `threads = 1`. |
 | 80% running, and an estimated 0.2 cores of records sent (`33fbcb78`) | It counts work done, and an overload lowers that. With busy loops no worker ever started, and 7,000 viewers collapsed. The cup final's worst second was 1,147 ms, against 258 to 737 with the first rule. One run each. |
 
-The number of subscribers tells the two kinds of relay apart: a dense edge needs the first rule, and a hub of links the second. A hub of links that is overloaded on a contended host may then stay on one thread.
+The number of subscribers tells the two kinds of relay apart, so from `7b458668` a relay with 100 or more has the first rule, and any other the second, which [ran at full size](full-size-runs.md#results-at-da10e211). A hub of links that is overloaded on a contended host may then stay on one thread.
 A better signal would be the records that wait for the CPU. The real fix is that routing and failovers stop needing the workers to pause.
