@@ -44,3 +44,9 @@ Each port now stays bound, and lies below the ephemeral range.
 In one of the two gateway failures, `break_does_not_retract_a_broadcast_that_has_a_backup` got its backup. The relay had switched sources, probably because the jitter
 had stopped the main publisher alone. In the other, `sub` exited without a message in `ends_a_silent_rendition_that_the_catalog_has_removed`.
 That is undiagnosed; it coincided with the exit of the shell that had started the run. Neither test was changed.
+
+## `capacity-priorities-buffered-tls`, at `7b458668`
+
+It failed once in a whole CI run, with an audio lag of 2.07 s at 3.03 s against a bound of 0.5 s. It had passed in the two runs before. The other stages took a third more CPU time than usual, so the host was probably contended; stolen time was not recorded.
+I did not reproduce it: 84 runs of the debug and release builds passed, 68 of them beside busy loops, as did 50 of `7183802b`. The worst stall is usually 1.8 to 2.1 s, and was 2.7 s there.
+My guess was the send window's exemption during a shortage of CPU, but that applies only to sessions with a long heartbeat interval. The cause is unknown, and the case is unchanged.
