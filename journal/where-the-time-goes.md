@@ -191,3 +191,81 @@ Averaged over the waves, no thread is busy, and the slowest 1% of joins have the
 So the rest of T18 may be waiting for a path or a dial, or bursts that the average hides. Join timing by hop [showed that it is bursts](restart-waves.md).
 The stall of 25 s is the maximum of `interruption_ms` in both, while no frame was over 1.7 s late. It was the frame interval of the sparsest tracks.
 The phase table counts this trace's hubs as edges.
+
+## With worker threads, at `da10e211` and `7b458668`
+
+Two series ran on quiet 32-core EPYC virtual machines, a fresh one for each, with default relay settings. Every run is below; none was repeated. "Stolen" is in CPU seconds over a command, and times are in ms.
+`7b458668` replaced `da10e211`'s [rule for starting workers](worker-threads.md#when-workers-start) during the first series. There was then no time for the baseline in the second, for T18, or for relays as neighbours.
+
+### One hub
+
+```sh
+peers/target/release/trackmesh-hub-bench BINARY --hub-cores 8 --ramp 4s --first-viewers 26000 --seed 1   # seeds 1 to 3; 2600 for a244c1b
+peers/target/release/trackmesh-hub-bench BINARY --hub-cores 1 --first-viewers 2400
+peers/target/release/trackmesh-hub-bench BINARY --hub-cores 8 --ramp 4s --first-viewers 9000 --traffic video
+```
+
+**The ramp of 4 s is not the default**, which is 1 s; these runs say nothing about a faster arrival. `a244c1b` and `da10e211` alternated, under the latter's driver. No step was limited by the driver, which used at most 9.1 cores.
+The columns are as in [the first table](#one-hub-t9). An asterisk marks a load that passed only in the search's own second attempt.
+
+| Load | Commit | Viewers | p99 | Output | Hub cores | Fails at | p99 | Hub cores | Stolen |
+|---|---|--:|---|---|--:|--:|---|--:|--:|
+| Small, 8 cores | `a244c1b` | 2,834 | 21, 28 | 1.84 M frames/s | 1.51 | 3,091 | 900, 897 | 1.44 | 0 |
+| | | 2,600 | 15, 21 | 1.68 | 1.45 | 2,834 | 441, 512 | 1.52 | 0 |
+| | | 1,192 | 17, 24 | 0.80 | 1.46 | 1,300 | 33, 42 | 1.47 | 1 |
+| | `da10e211` | 36,769* | 19, 23 | 16.0 | 6.97 | 40,096 | 78, 1,274 | 7.41 | 2 |
+| | | 28,353 | 10, 16 | 13.2 | 6.71 | 30,919 | 32, 43 | 7.19 | 43 |
+| | | 30,919 | 8, 14 | 14.0 | 6.52 | 33,717 | 210, 1,719 | 7.32 | 5 |
+| | `7b458668` | 52,000 | 21, 29 | 20.6 | 6.96 | 56,706 | 859, 2,759 | 7.48 | 0 |
+| | | 43,726 | 16, 74 | 18.1 | 6.67 | 47,683 | 50, 601 | 7.33 | 0 |
+| | | 40,096 | 10, 19 | 17.1 | 6.62 | 43,726 | 74, 1,180 | 7.33 | 0 |
+| Small, 1 core | `7b458668` | 2,854 | 14, 34 | 1.84 | 0.98 | 3,112 | 38, 47 | 0.99 | 0 |
+| Video, 8 cores | `7b458668` | 15,135* | 20, 13 | 9.48 GB/s | 6.47 | 16,505 | 32, 34 | 7.09 | 0 |
+
+- **The alternating ratio is 11.9, and 10.9 in the worst pair, against a target of 15.** The baseline's third search failed its first step, and is far below its others.
+- `7b458668`'s median is 16.8 times the baseline's, but that is no valid ratio. At 26,000 viewers, a frame took 419 to 460 ns in its series and 495 to 521 in the first. I attribute that to the machine, since the commits differ only in when workers start.
+- Against [the limits](#limits), `7b458668` reaches 35% with small frames on 8 cores, 29% on one, and 63% with video. **The limit is now the CPU time of all eight cores**, at 338 to 387 ns a frame against the prototype's 130 to 175. Exclusive sections take 13 to 14% of the time.
+- Overload still lowers the output. The hub that passed 52,000 viewers with 20.6 M frames/s sent 14.7 M to 61,838, 16.4 M to 73,539 and 12.3 M to 104,000. The other two sent 18.0 and 16.3 M to 52,000.
+
+### The cup final and the match night
+
+```sh
+trackmesh bench generate cup-final --viewers 40000 --seed 101 | trackmesh bench replay -   # seeds 101 to 103
+trackmesh bench generate match-night --relays 200 --tracks 30000 --seed 101 | trackmesh bench replay -
+```
+
+Each trace was written to a file first. No run had a gap or a lost track.
+
+| Commit | Seed | Stolen | Violations | Black screen p99 | Worst second | Cached p99 | Cold excess p99 | Delivery p99 | Longest stall | Relay CPU, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| T17 | | | 0 | | 300 | 30 | 50 | 225 | | |
+| `da10e211` | 101 | 7 | 0 | 721 | 1,638 | 705 | 885 | 754 | 2,549 | 382 |
+| | 102 | 3 | 0 | 262 | 459 | 225 | 176 | 311 | 973 | 360 |
+| | 103 | 115 | 0 | 328 | 483 | 311 | 258 | 434 | 822 | 363 |
+| `7b458668` | 101 | 48 | 0 | 803 | 1,802 | 803 | 672 | 705 | 3,342 | 415 |
+| | 102 | 27 | 74 | 168 | 270 | 47 | 78 | 221 | 477 | 404 |
+| | 103 | 1 | 0 | 164 | 258 | 43 | 72 | 217 | 524 | 390 |
+| Match night, `da10e211` | 101 | 0 | 0 | 15.9 | 24 | 7.7 | | 68 | 112 | 257 |
+
+**No cup final meets T17**, and the match night misses T2's 10 ms. The 74 violations are `stale_interest`, each of both P3 and P6, as in [earlier runs](dense-edges.md).
+Seed 101 is by far the worst at both commits, once with little stolen time, and is already slow while the viewers arrive. It was also the first run on each machine, so I cannot tell the trace from a cold machine. It is not diagnosed.
+Its slowest 1% of joins waited at their edge: 554 ms in `read_edit` at `da10e211`, and 865 ms in `send_answer` at `7b458668`.
+
+The phases of seed 103 at `7b458668`, which is the best run and has the least stolen time. Its 40,000 viewers are 57% of the estimated limit. The columns are as in [Phases](#phases).
+
+| Seconds | Black screen p50 | p99 | Edges, cores | Hubs | Replayer | (Kernel) | Stolen | Idle | Waiting |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2 to 12, arrival | 4 | 172 | 9.2 | 1.0 | 11.7 | 9.4 | 0 | 9.4 | 57 |
+| 12 to 14 | 3 | 168 | 10.4 | 1.0 | 15.0 | 11.0 | 0.1 | 5.1 | 92 |
+| 14 to 15, goal | 5 | 160 | 11.0 | 0.9 | 16.8 | 11.4 | 0.1 | 2.7 | 123 |
+| 15 to 18 | 2 | 164 | 9.6 | 0.9 | 14.7 | 10.0 | 0 | 6.3 | 71 |
+| 18 to 19, goal | 3 | 34 | 10.2 | 0.9 | 16.4 | 10.3 | 0 | 4.0 | 97 |
+| 19 to 23 | 2 | 168 | 10.0 | 0.9 | 15.4 | 10.5 | 0 | 5.1 | 83 |
+| 23 to 25, crash | 3 | 139 | 9.8 | 0.8 | 15.6 | 10.2 | 0 | 5.2 | 82 |
+| 25 to 27 | 2 | 164 | 9.1 | 0.7 | 14.6 | 9.5 | 0 | 7.0 | 58 |
+| 27 to 28, goal | 3 | 28 | 10.2 | 0.7 | 16.8 | 10.1 | 0.1 | 3.7 | 97 |
+| 28 to 30, restart | 2 | 164 | 10.1 | 0.8 | 15.5 | 10.8 | 0 | 5.1 | 82 |
+| 30 to 31 | 2 | 164 | 9.8 | 0.9 | 15.3 | 10.2 | 0 | 5.3 | 78 |
+| All 34 | 3 | 164 | 9.2 | 0.9 | 13.5 | 9.5 | 0 | 7.9 | 68 |
+
+Of its slowest 6,270 joins, 6,236 are cold, and take 173 ms for a round trip of 154. **CPU at a goal remains the limit**: 3 to 4 cores are idle, more threads wait for a core than the idle ones could take, and the replayer uses more than the relays.
