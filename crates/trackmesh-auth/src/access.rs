@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Deserialize;
-use trackmesh_proto::{Authorizer, CloseCode, CloseReason, Grant, TokenIdentity};
+use trackmesh_engine::{Authorizer, CloseCode, CloseReason, Grant, TokenIdentity};
 
 use crate::token::KeyFiles;
 use crate::{AuthError, DenyList, TokenVerifier};

@@ -7,7 +7,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType, SignatureAlgorithm,
 };
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
-use trackmesh_proto::RelayId;
+use trackmesh_engine::RelayId;
 use trackmesh_transport::RELAY_SERVER_NAME;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 

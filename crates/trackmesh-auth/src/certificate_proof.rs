@@ -4,7 +4,7 @@
 //! signature and then the chain, each as a length and bytes.
 
 use rustls::pki_types::CertificateDer;
-use trackmesh_proto::wire::{Reader, Writer};
+use trackmesh_engine::wire::{Reader, Writer};
 use trackmesh_transport::create_crypto_provider;
 
 use crate::certificate::parse_certificate;

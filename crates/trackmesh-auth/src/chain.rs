@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use rustls::pki_types::{CertificateDer, UnixTime};
-use trackmesh_proto::RelayId;
+use trackmesh_engine::RelayId;
 use trackmesh_transport::TlsPeer;
 
 use crate::certificate::parse_certificate;

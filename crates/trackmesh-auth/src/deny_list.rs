@@ -9,7 +9,7 @@ use std::str::FromStr;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use trackmesh_proto::{CloseCode, CloseReason, Prefix, PrefixSet, RelayId, TokenIdentity};
+use trackmesh_engine::{CloseCode, CloseReason, Prefix, PrefixSet, RelayId, TokenIdentity};
 
 use crate::deny_list_recovery::{decode_lossily, split_entries};
 use crate::file::{decode_text, read_bytes, read_text_file};

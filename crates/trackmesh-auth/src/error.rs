@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use trackmesh_proto::limits::MAX_TOKEN_BYTES;
+use trackmesh_engine::limits::MAX_TOKEN_BYTES;
 use trackmesh_transport::RELAY_SERVER_NAME;
 
 /// A credential that cannot be made, stored or used.

@@ -3,7 +3,7 @@
 //! ```
 //! use std::time::Duration;
 //! use trackmesh_auth::{CertificateAuthority, Permissions, RelayTls, TokenSigner, TokenVerifier};
-//! use trackmesh_proto::Authorizer;
+//! use trackmesh_engine::Authorizer;
 //!
 //! let lifetime = Duration::from_secs(3600);
 //! let authority = CertificateAuthority::generate(lifetime)?;

@@ -12,7 +12,7 @@ use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, ServerConfig};
-use trackmesh_proto::{CloseCode, CloseReason, RelayId};
+use trackmesh_engine::{CloseCode, CloseReason, RelayId};
 use trackmesh_transport::{RELAY_SERVER_NAME, build_client_config, create_crypto_provider, parse_ca_roots};
 
 use crate::{AuthError, PeerCertificate, Pem, find_chain_expiry, parse_relay_id};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use trackmesh_auth::{AccessPolicy, AccessSettings, Permissions, TokenSigner};
-use trackmesh_proto::Authorizer;
+use trackmesh_engine::Authorizer;
 
 fn write_file(directory: &TempDir, name: &str, content: &(impl AsRef<[u8]> + ?Sized)) -> std::path::PathBuf {
     let path = directory.path().join(name);

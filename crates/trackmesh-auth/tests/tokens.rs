@@ -7,8 +7,8 @@ use jsonwebtoken::get_current_timestamp;
 use rcgen::{KeyPair, SigningKey};
 use serde_json::{Value, json};
 use trackmesh_auth::{CertificateAuthority, Pem, Permissions, TokenSigner, TokenVerifier};
-use trackmesh_proto::CloseCode::{TokenExpired, Unauthenticated};
-use trackmesh_proto::{Authorizer, PrefixSet};
+use trackmesh_engine::CloseCode::{TokenExpired, Unauthenticated};
+use trackmesh_engine::{Authorizer, PrefixSet};
 
 const LIFETIME: Duration = Duration::from_secs(3600);
 

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use trackmesh_proto::Timestamp;
+use trackmesh_engine::Timestamp;
 
 static CLOCK_ZERO: LazyLock<Instant> = LazyLock::new(Instant::now);
 

@@ -7,8 +7,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use tokio::time::{Instant, timeout};
-use trackmesh_proto::dial::{ConnectFailure, DialAction, DialPolicy, Precondition, StopReason};
-use trackmesh_proto::{CloseReason, Timestamp};
+use trackmesh_engine::dial::{ConnectFailure, DialAction, DialPolicy, Precondition, StopReason};
+use trackmesh_engine::{CloseReason, Timestamp};
 
 /// Runs the attempts and the timers of one [`DialPolicy`]. `S` is a connected stream.
 pub struct Connector<S> {

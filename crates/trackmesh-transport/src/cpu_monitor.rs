@@ -6,7 +6,7 @@ use std::io::{Read, Seek};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use trackmesh_proto::{CpuLoad, CpuMonitor, Endpoint, ThreadTimes, Timestamp};
+use trackmesh_engine::{CpuLoad, CpuMonitor, Endpoint, ThreadTimes, Timestamp};
 
 /// It includes the cores that the affinity mask excludes.
 static HOST_CORE_COUNT: LazyLock<usize> = LazyLock::new(count_host_cores);

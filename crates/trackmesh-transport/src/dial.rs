@@ -10,7 +10,7 @@ use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use trackmesh_proto::dial::DialPolicy;
+use trackmesh_engine::dial::DialPolicy;
 
 use crate::{
     Connection, Connector, DialEvent, RELAY_SERVER_NAME, Resolver, TlsConfig, TlsHandshake, TlsPeer,

@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use trackmesh_proto::Limits;
+use trackmesh_engine::Limits;
 
 use crate::cgroup::{list_cgroup_directories, read_number, read_text};
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use trackmesh_proto::{CloseReason, Path, PublishError, TokenSizeError};
+use trackmesh_client_core::{CloseReason, Path, PublishError, TokenSizeError};
 
 /// Why a call failed. A client remains usable only after [`Error::Publish`] and [`Error::TokenSize`].
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use trackmesh_proto::{CloseReason, Endpoint, Timestamp};
+use trackmesh_client_core::{CloseReason, Endpoint, Timestamp};
 use trackmesh_transport::read_clock;
 
 use crate::Error;

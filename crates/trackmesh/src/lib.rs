@@ -53,11 +53,11 @@ pub use event_queue::Notification;
 pub use options::ClientOptions;
 pub use publisher::{BatchWriter, Publisher};
 pub use subscriber::{Subscriber, SubscriberHandle};
-pub use trackmesh_proto::status::{
+pub use trackmesh_client_core::status::{
     DirectionStatus, HISTOGRAM_BOUNDS_MICROS, Histogram, InterestStatus, Metrics, SessionStatus,
 };
-pub use trackmesh_proto::{CacheShortfall, PublisherHealth};
-pub use trackmesh_proto::{
+pub use trackmesh_client_core::{CacheShortfall, PublisherHealth};
+pub use trackmesh_client_core::{
     CloseCode, CloseReason, DEFAULT_PRIORITY, EndReason, Epoch, Event, FetchError, Frame, Gap, GapReason,
     Limits, ListingEvent, Path, PathError, Prefix, PrefixGapReason, PrefixSet, PublishError, Source,
     SourceState, SwitchError, Timers, TokenSizeError, TrackHandle, TrackOptions,
@@ -67,7 +67,7 @@ pub use watcher::{Watcher, WatcherHandle};
 
 /// The protocol's fixed limits on what an application passes in. Configurable limits are in [`Limits`].
 pub mod limits {
-    pub use trackmesh_proto::limits::{
+    pub use trackmesh_client_core::limits::{
         MAX_EPOCHS_PER_PATH, MAX_FRAME_BYTES, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_DEPTH,
         MAX_TOKEN_BYTES, MIN_CACHE_BYTES,
     };

@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::LazyLock;
 use std::time::{Duration, UNIX_EPOCH};
 
-use trackmesh_proto::limits::{MAX_NAME_BYTES, MAX_TOKEN_BYTES};
-use trackmesh_proto::{ClientConfig, Limits, Timers};
+use trackmesh_client_core::limits::{MAX_NAME_BYTES, MAX_TOKEN_BYTES};
+use trackmesh_client_core::{ClientConfig, Limits, Timers};
 
 use crate::{Error, TlsConfig};
 
@@ -107,7 +107,7 @@ impl ClientOptions {
             }
         }
         timers.validate().map_err(|error| Error::InvalidOptions(error.to_string()))?;
-        let source_priority = source_priority.unwrap_or(trackmesh_proto::DEFAULT_PRIORITY);
+        let source_priority = source_priority.unwrap_or(trackmesh_client_core::DEFAULT_PRIORITY);
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         let clock_offset =
             unix_time.saturating_sub(Duration::from_micros(trackmesh_transport::read_clock().as_micros()));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trackmesh_proto::{Endpoint, PublisherCore, Timestamp};
+use trackmesh_client_core::{Endpoint, PublisherCore, Timestamp};
 use trackmesh_transport::read_clock;
 
 use crate::driver::{Driver, Role, generate_seed};

@@ -3,7 +3,7 @@
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
-use trackmesh_proto::{ClientConfig, SubscriberCore, Timestamp};
+use trackmesh_client_core::{ClientConfig, SubscriberCore, Timestamp};
 use trackmesh_transport::read_clock;
 
 use crate::driver::{Driver, Shared};

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use trackmesh_proto::{Timestamp, WatcherCore};
+use trackmesh_client_core::{Timestamp, WatcherCore};
 
 use crate::driver::{Driver, Shared};
 use crate::event_queue::{EventQueue, EventReceiver, EventSource};

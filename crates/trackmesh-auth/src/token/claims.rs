@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
-use trackmesh_proto::{CloseCode, CloseReason, Prefix, PrefixSet, TokenIdentity};
+use trackmesh_engine::{CloseCode, CloseReason, Prefix, PrefixSet, TokenIdentity};
 
 use super::{Permissions, TokenLabels, build_refusal};
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub(crate) use key_files::KeyFiles;
 pub use signer::{TokenLabels, TokenSigner};
-use trackmesh_proto::{CloseCode, CloseReason, DEFAULT_PRIORITY, PrefixSet, TokenIdentity};
+use trackmesh_engine::{CloseCode, CloseReason, DEFAULT_PRIORITY, PrefixSet, TokenIdentity};
 pub use verifier::TokenVerifier;
 
 /// What a token allows.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use rcgen::{KeyPair, PKCS_ED25519};
-use trackmesh_proto::limits::MAX_TOKEN_BYTES;
+use trackmesh_engine::limits::MAX_TOKEN_BYTES;
 
 use super::Permissions;
 use super::claims::Claims;

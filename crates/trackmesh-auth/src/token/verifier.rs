@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use jsonwebtoken::{Algorithm, crypto, dangerous};
 use serde::Deserialize;
-use trackmesh_proto::{Authorizer, CloseReason, Grant, TokenIdentity};
+use trackmesh_engine::{Authorizer, CloseReason, Grant, TokenIdentity};
 
 use super::claims::Claims;
 use super::jwt_provider::install_provider;

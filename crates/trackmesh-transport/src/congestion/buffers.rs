@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use nix::sys::socket::{setsockopt, sockopt};
 use nix::{libc, setsockopt_impl, sockopt_impl};
 use socket2::Socket;
-use trackmesh_proto::Timestamp;
+use trackmesh_engine::Timestamp;
 
 use super::tcp_info::TcpInfo;
 use crate::read_clock;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_proto::limits::MAX_BATCH_BYTES;
+use trackmesh_engine::limits::MAX_BATCH_BYTES;
 
 use crate::socket::MAX_UNSENT_BYTES;
 

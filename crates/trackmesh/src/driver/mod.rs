@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use dialler::Dialler;
 pub(crate) use shared::{Shared, State};
-use trackmesh_proto::{ClientConfig, CloseReason, Endpoint, Timestamp};
+use trackmesh_client_core::{ClientConfig, CloseReason, Endpoint, Timestamp};
 use trackmesh_transport::read_clock;
 
 use crate::{ClientOptions, Error};

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
 
-use trackmesh_proto::dial::{DialPolicy, StopReason};
+use trackmesh_client_core::dial::{DialPolicy, StopReason};
 use trackmesh_transport::{Connector, DialEvent};
 
 use super::dialler::{Connection, Dialler};

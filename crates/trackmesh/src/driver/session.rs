@@ -5,7 +5,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use trackmesh_proto::{CloseCode, CloseReason, Endpoint, OutputStatus, SessionId, Timestamp};
+use trackmesh_client_core::{CloseCode, CloseReason, Endpoint, OutputStatus, SessionId, Timestamp};
 use trackmesh_transport::{ReadStatus, read_clock};
 
 use super::dialler::Connection;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tokio::task::JoinSet;
-use trackmesh_proto::{Endpoint, SessionEvent, SessionId, SessionOptions, Timestamp};
+use trackmesh_client_core::{Endpoint, SessionEvent, SessionId, SessionOptions, Timestamp};
 use trackmesh_transport::{ReadStatus, is_thread_saturated, read_clock, report_cpu_saturation};
 
 use super::dialler::Connection;

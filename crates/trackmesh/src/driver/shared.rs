@@ -4,7 +4,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 
 use tokio::sync::Notify;
-use trackmesh_proto::{Endpoint, SessionId, Timestamp};
+use trackmesh_client_core::{Endpoint, SessionId, Timestamp};
 use trackmesh_transport::read_clock;
 
 use super::Role;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::task::coop::unconstrained;
 use tokio::time::{Sleep, sleep};
-use trackmesh_proto::Timestamp;
+use trackmesh_client_core::Timestamp;
 use trackmesh_transport::to_instant;
 
 /// Keeps `Timestamp::MAX`, the deadline of an idle state machine, within the range of `Instant`.

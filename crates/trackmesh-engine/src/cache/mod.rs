@@ -1,0 +1,18 @@
+//! The records of one track, stored as they are sent (D1).
+
+mod buffer;
+mod group_index;
+mod log;
+mod memory;
+mod segment;
+#[cfg(test)]
+mod tests;
+
+use std::sync::atomic::AtomicU32;
+
+pub use buffer::{prefetch, prefetch_empty_queue, prefetch_for_write, prefetch_slice};
+pub use group_index::GroupIndex;
+pub use log::{Log, Retention};
+pub use segment::{
+    CachedRecord, MAX_SEGMENT_BYTES, RecordRun, Segment, SegmentSlice, SegmentWriter, TrackStatus,
+};

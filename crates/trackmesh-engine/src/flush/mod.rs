@@ -1,0 +1,282 @@
+//! When the records of running tracks are written (`journal/flush-policy.md`).
+//!
+//! A write costs far more than the records in it. A session is therefore written at once while a [`WriteBudget`] lasts,
+//! and otherwise waits in a queue, for at most the delay of its [`FlushClass`]. Joins, markers and repairs bypass both.
+
+mod budget;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use self::budget::WriteBudget;
+use crate::session::MAX_UNCROWDED_SESSIONS;
+use crate::slot::{Slot, SlotQueue};
+use crate::{CpuLoad, Timers, Timestamp};
+
+/// The longest wait of each [`FlushClass`]. That of a subscriber is [`LINK_DELAY`] without load.
+const GROUP_START_DELAY: Duration = Duration::from_millis(4);
+const LINK_DELAY: Duration = Duration::from_millis(16);
+const MAX_SUBSCRIBER_DELAY: Duration = Duration::from_millis(40);
+/// Group starts, and the subscribers of a saturated thread, wait this long for each waiting session: 25,000 writes a second.
+const WRITE_INTERVAL: Duration = Duration::from_micros(40);
+/// The links of a loaded relay, and the subscribers of a busy host, wait this long for each: 5,000 writes a second.
+const LOADED_WRITE_INTERVAL: Duration = Duration::from_micros(200);
+/// A relay with more links counts as part of a large mesh.
+const MAX_SMALL_MESH_LINKS: usize = 8;
+/// A group that starts this soon after an edit may have been the newest at that edit.
+const JOIN_DURATION: Duration = Duration::from_millis(250);
+/// The writes that share one wake-up, if that many sessions wait.
+const BATCH_LENGTH: usize = 32;
+
+/// In the order in which the classes get the budget.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+enum FlushClass {
+    /// Output with a group start for which a join may be waiting.
+    GroupStart,
+    /// A session to a relay. A path has several, whose delays add up.
+    Link,
+    /// The last hop.
+    Subscriber,
+}
+
+impl FlushClass {
+    const ALL: [Self; 3] = [Self::GroupStart, Self::Link, Self::Subscriber];
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct SlotState {
+    is_link: bool,
+    /// That of its one valid [`Entry`].
+    class: Option<FlushClass>,
+    /// Invalidates the entries of output that has been written for another reason.
+    generation: u16,
+    /// Until when a join of its last edit may wait for a group start.
+    joining_until: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    slot: Slot,
+    generation: u16,
+    queued_at: Timestamp,
+}
+
+/// The sessions of one thread whose output may wait.
+#[derive(Debug, Default)]
+pub struct FlushQueue {
+    now: Timestamp,
+    states: Vec<SlotState>,
+    queues: [VecDeque<Entry>; 3],
+    /// The valid entries in each of `queues`.
+    counts: [usize; 3],
+    budget: WriteBudget,
+    /// As of the last flush.
+    subscriber_delay: Duration,
+    /// What the number of links calls for. Above [`LINK_DELAY`], they are mostly the last links of their paths.
+    hub_delay: Duration,
+    /// Whether the relay has many sessions, however few this thread serves.
+    is_crowded: bool,
+    /// The earliest time that [`Timers::flush_interval`] allows for the next flush.
+    next_flush_at: Timestamp,
+    /// The last result of [`Self::flush_sessions`].
+    deadline: Option<Timestamp>,
+    /// Whether a queue has since become empty, or stopped being so.
+    has_new_deadline: bool,
+}
+
+impl FlushQueue {
+    pub fn new(now: Timestamp) -> Self {
+        Self { now, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn set_time(&mut self, now: Timestamp) {
+        self.now = now;
+    }
+
+    /// Follows the establishment of the session in `slot`. It `is_link` if its peer is a relay.
+    pub fn open_session(&mut self, slot: Slot, is_link: bool) {
+        if slot.index() >= self.states.len() {
+            self.states.resize(slot.index() + 1, SlotState::default());
+        }
+        let state = &mut self.states[slot.index()];
+        (state.is_link, state.joining_until) = (is_link, Timestamp::ZERO);
+    }
+
+    /// Follows an edit from the established session in `slot`.
+    pub fn handle_edit(&mut self, slot: Slot) {
+        let state = &mut self.states[slot.index()];
+        state.joining_until = self.now + JOIN_DURATION;
+    }
+
+    /// Queues the session in `slot`, unless it already waits.
+    #[inline]
+    pub fn push(&mut self, slot: Slot) {
+        if let Some(state) = self.states.get(slot.index()).filter(|state| state.class.is_none()) {
+            self.insert_entry(slot, if state.is_link { FlushClass::Link } else { FlushClass::Subscriber });
+        }
+    }
+
+    /// Like [`Self::push`], for output that has the start of a group.
+    pub fn push_group_start(&mut self, slot: Slot) {
+        // A hub's links have so many group starts that they would set the rate of its writes.
+        let may_have_join = |state: &SlotState| {
+            self.now < state.joining_until || (state.is_link && self.hub_delay <= LINK_DELAY)
+        };
+        match self.states.get(slot.index()) {
+            Some(state) if may_have_join(state) && state.class != Some(FlushClass::GroupStart) => {
+                self.remove(slot);
+                self.insert_entry(slot, FlushClass::GroupStart);
+            }
+            _ => self.push(slot),
+        }
+    }
+
+    /// Ends the wait of the session in `slot`, if it waits.
+    #[inline]
+    pub fn remove(&mut self, slot: Slot) {
+        if let Some(state) = self.states.get_mut(slot.index())
+            && let Some(class) = state.class.take()
+        {
+            state.generation = state.generation.wrapping_add(1);
+            self.counts[class as usize] -= 1;
+            self.has_new_deadline |= self.counts[class as usize] == 0;
+        }
+    }
+
+    /// Returns the longest time for which the records of a subscriber now wait.
+    #[inline]
+    pub fn get_subscriber_delay(&self) -> Duration {
+        self.subscriber_delay
+    }
+
+    /// The counts are those of the whole relay.
+    pub fn set_cpu_load(&mut self, load: CpuLoad, link_count: usize, session_count: usize) {
+        self.budget.is_in_large_mesh = link_count > MAX_SMALL_MESH_LINKS;
+        self.is_crowded = session_count > MAX_UNCROWDED_SESSIONS;
+        self.budget.handle_cpu_load(load);
+        self.hub_delay = (LOADED_WRITE_INTERVAL * link_count as u32).mul_f32(self.budget.get_load());
+    }
+
+    /// Follows each write of `byte_count` bytes to the session in `slot`.
+    #[inline]
+    pub fn handle_write(&mut self, slot: Slot, byte_count: usize) {
+        self.remove(slot);
+        self.budget.add_written_bytes(byte_count);
+    }
+
+    /// Returns whether [`Self::flush_sessions`] has anything to do.
+    #[inline]
+    pub fn needs_flush(&self) -> bool {
+        match self.deadline {
+            None => self.counts != [0; 3],
+            Some(deadline) => {
+                self.has_new_deadline
+                    || self.now >= deadline
+                    || (self.now >= self.next_flush_at && self.budget.has_token(self.now))
+            }
+        }
+    }
+
+    /// Moves the sessions that are due to `writable`, and returns when to call it again.
+    pub fn flush_sessions(&mut self, timers: &Timers, writable: &mut SlotQueue) -> Option<Timestamp> {
+        let (now, delays) = (self.now, self.compute_delays(timers));
+        self.subscriber_delay = delays[FlushClass::Subscriber as usize];
+        self.budget.refill_tokens(now);
+        if now >= self.next_flush_at && self.release_due_sessions(delays, writable) {
+            // Counting from the old time permits two flushes in a row after a quiet interval.
+            self.next_flush_at = now.max(self.next_flush_at + timers.flush_interval);
+        }
+        // This rate spreads the writes of subscribers that got their records at the same time.
+        let index = FlushClass::Subscriber as usize;
+        self.budget.set_min_rate(self.counts[index] as f32 / delays[index].as_secs_f32().max(f32::EPSILON));
+
+        let deadlines = FlushClass::ALL
+            .map(|class| self.find_first_entry(class).map(|entry| entry.queued_at + delays[class as usize]));
+        let batch_length = self.counts.iter().sum::<usize>().min(BATCH_LENGTH);
+        let refilled_at = now + self.budget.get_refill_time(batch_length);
+        let deadline = deadlines.into_iter().flatten().min();
+        self.deadline = deadline.map(|deadline| deadline.min(refilled_at).max(self.next_flush_at));
+        self.has_new_deadline = false;
+        self.deadline
+    }
+
+    /// Returns whether any session was due.
+    fn release_due_sessions(&mut self, delays: [Duration; 3], writable: &mut SlotQueue) -> bool {
+        let now = self.now;
+        let budgeted_count = self.release_sessions(writable, self.budget.count_tokens(), |_, _| true);
+        let expired_count = self.release_sessions(writable, usize::MAX, |class, queued_at| {
+            now >= queued_at + delays[class as usize]
+        });
+        // Sessions that would soon need a wake-up of their own share this one.
+        let early_limit = if expired_count > 0 { BATCH_LENGTH } else { 0 };
+        let early_count = self.release_sessions(writable, early_limit, |class, queued_at| {
+            now >= queued_at + delays[class as usize] / 4 * 3
+        });
+        let write_count = budgeted_count + expired_count + early_count;
+        self.budget.spend_tokens(write_count);
+        write_count > 0
+    }
+
+    /// Moves up to `max_count` sessions from the starts of the queues, while `is_due` holds. Returns how many.
+    fn release_sessions(
+        &mut self,
+        writable: &mut SlotQueue,
+        max_count: usize,
+        is_due: impl Fn(FlushClass, Timestamp) -> bool,
+    ) -> usize {
+        let mut count = 0;
+        for class in FlushClass::ALL {
+            while count < max_count
+                && let Some(entry) =
+                    self.find_first_entry(class).filter(|entry| is_due(class, entry.queued_at))
+            {
+                self.remove(entry.slot);
+                writable.push(entry.slot);
+                count += 1;
+            }
+        }
+        count
+    }
+
+    fn insert_entry(&mut self, slot: Slot, class: FlushClass) {
+        let state = &mut self.states[slot.index()];
+        state.class = Some(class);
+        self.has_new_deadline |= self.counts[class as usize] == 0;
+        self.counts[class as usize] += 1;
+        self.queues[class as usize].push_back(Entry {
+            slot,
+            generation: state.generation,
+            queued_at: self.now,
+        });
+    }
+
+    /// Drops the invalid entries before it.
+    fn find_first_entry(&mut self, class: FlushClass) -> Option<Entry> {
+        let (queue, states) = (&mut self.queues[class as usize], &self.states);
+        while queue.pop_front_if(|entry| states[entry.slot.index()].generation != entry.generation).is_some()
+        {
+        }
+        queue.front().copied()
+    }
+
+    /// Returns the longest wait of each class.
+    fn compute_delays(&self, timers: &Timers) -> [Duration; 3] {
+        let [group_start_count, _, subscriber_count] = self.counts.map(|count| count as u32);
+        let [group_start_delay, link_delay, delay] = [
+            (WRITE_INTERVAL * group_start_count).clamp(GROUP_START_DELAY, LINK_DELAY),
+            LINK_DELAY.max(self.hub_delay),
+            LINK_DELAY + (MAX_SUBSCRIBER_DELAY - LINK_DELAY).mul_f32(self.budget.get_load()),
+        ]
+        .map(|delay| delay.min(timers.get_max_flush_delay()));
+        // Writes would otherwise take all the time that handshakes and joins need.
+        let thread_delay =
+            delay.mul_f32(self.budget.get_stretch_factor()).min(WRITE_INTERVAL * subscriber_count);
+        let max_host_delay =
+            if self.is_crowded { Duration::MAX } else { LOADED_WRITE_INTERVAL * subscriber_count };
+        let host_delay = delay.mul_f32(self.budget.get_host_stretch_factor()).min(max_host_delay);
+        [group_start_delay, link_delay, delay.max(thread_delay).max(host_delay)]
+    }
+}
