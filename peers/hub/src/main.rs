@@ -71,6 +71,9 @@ struct Options {
     /// The time within which the new viewers of a step arrive
     #[arg(long, value_parser = humantime::parse_duration, default_value = "1s")]
     ramp: Duration,
+    /// With --viewers, also prints a line for each such interval in the 4 s after a change of the load
+    #[arg(long, value_parser = humantime::parse_duration, requires = "viewers")]
+    timeline: Option<Duration>,
     /// The seed of the first round
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -143,7 +146,11 @@ fn run_round(
         let mut testbed = Testbed::start(binary, options, cores, seed, first_count.get())?;
         let mut step = testbed.measure_step(first_count.get(), options.get_step_duration())?;
         for viewer_count in other_counts {
-            testbed.change_load(viewer_count.get());
+            if let Some(interval) = options.timeline {
+                testbed.print_timeline(viewer_count.get(), interval)?;
+            } else {
+                testbed.change_load(viewer_count.get());
+            }
             step = testbed.measure_step(viewer_count.get(), options.get_step_duration())?;
         }
         return Ok((step.compute_nanos_per_frame(), if step.has_passed() { "" } else { " (failed)" }));

@@ -28,6 +28,7 @@ const FIRST_FRAME_MICROS: u32 = 500_000;
 const STARTUP_DURATION: Duration = Duration::from_millis(1600);
 /// Follows the arrival of the last viewer.
 const SETTLE_DURATION: Duration = Duration::from_millis(500);
+const TIMELINE_DURATION: Duration = Duration::from_secs(4);
 
 pub struct Testbed<'a> {
     hub: Hub,
@@ -87,6 +88,17 @@ impl<'a> Testbed<'a> {
     pub fn change_load(&self, viewer_count: usize) {
         self.set_viewer_count(viewer_count);
         sleep(self.options.ramp + SETTLE_DURATION);
+    }
+
+    /// Changes the load to `viewer_count`, and measures each `interval` of the next [`TIMELINE_DURATION`].
+    pub fn print_timeline(&mut self, viewer_count: usize, interval: Duration) -> Result<()> {
+        self.set_viewer_count(viewer_count);
+        let start = Instant::now();
+        while start.elapsed() < TIMELINE_DURATION {
+            print!("{:.2} s", start.elapsed().as_secs_f64());
+            self.measure_step(viewer_count, interval)?;
+        }
+        Ok(())
     }
 
     /// Returns the statistics since the previous call. A violation or the hub's exit is an error.
