@@ -1,7 +1,5 @@
 //! The output of one session for one write.
 
-use crate::cache::CachedRecord;
-use crate::shared_runs::{MIN_SHARED_RUN_BYTES, SharedRuns};
 use crate::wire::Chunk;
 use crate::wire::{AnnounceRef, SessionMessage, TrackMessage};
 
@@ -16,9 +14,6 @@ pub struct Batch<'a> {
     record_bytes: usize,
     /// The length from which it takes no record or route change (L7).
     window_bytes: usize,
-    /// Takes the long runs in place of `bytes`. They count toward every length.
-    shared_runs: Option<&'a mut SharedRuns>,
-    shared_bytes: usize,
 }
 
 impl<'a> Batch<'a> {
@@ -30,18 +25,7 @@ impl<'a> Batch<'a> {
             max_bytes,
             record_bytes: 0,
             window_bytes: usize::MAX,
-            shared_runs: None,
-            shared_bytes: 0,
         }
-    }
-
-    pub fn with_shared_runs(self, shared_runs: &'a mut SharedRuns) -> Self {
-        Self { shared_runs: Some(shared_runs), ..self }
-    }
-
-    #[inline]
-    fn get_end(&self) -> usize {
-        self.bytes.len() + self.shared_bytes
     }
 
     /// Moves as much of `staged_output` as fits into an empty batch. It does not count toward [`Self::len`].
@@ -65,7 +49,7 @@ impl<'a> Batch<'a> {
     }
 
     pub fn len(&self) -> usize {
-        self.get_end() - self.start - self.staged_bytes
+        self.bytes.len() - self.start - self.staged_bytes
     }
 
     pub fn count_control_bytes(&self) -> usize {
@@ -74,19 +58,19 @@ impl<'a> Batch<'a> {
 
     #[inline]
     pub fn has_capacity(&self) -> bool {
-        self.get_end() < self.max_bytes
+        self.bytes.len() < self.max_bytes
     }
 
     #[inline]
     pub fn count_free_bytes(&self) -> usize {
-        self.max_bytes.saturating_sub(self.get_end())
+        self.max_bytes.saturating_sub(self.bytes.len())
     }
 
     /// Calls `write` with at most `free_bytes` of capacity.
     #[inline]
     pub fn with_limit<T>(&mut self, free_bytes: usize, write: impl FnOnce(&mut Self) -> T) -> T {
         let max_bytes = self.max_bytes;
-        self.max_bytes = max_bytes.min(self.get_end().saturating_add(free_bytes));
+        self.max_bytes = max_bytes.min(self.bytes.len().saturating_add(free_bytes));
         let result = write(self);
         self.max_bytes = max_bytes;
         result
@@ -112,21 +96,6 @@ impl<'a> Batch<'a> {
     #[inline(always)]
     pub fn write_chunk(&mut self, chunk: &Chunk<'_>) -> usize {
         let byte_count = chunk.encode(self.bytes);
-        self.record_bytes += byte_count;
-        byte_count
-    }
-
-    /// Like [`Self::write_chunk`], for a chunk whose bytes start at `first_record`.
-    #[inline]
-    pub fn write_cached_chunk(&mut self, chunk: &Chunk<'_>, first_record: CachedRecord<'_>) -> usize {
-        let run_bytes = chunk.bytes.len();
-        let Some(shared_runs) = self.shared_runs.as_mut().filter(|_| run_bytes >= MIN_SHARED_RUN_BYTES)
-        else {
-            return self.write_chunk(chunk);
-        };
-        let byte_count = Chunk { bytes: &[], ..*chunk }.encode(self.bytes) + run_bytes;
-        shared_runs.push(self.bytes.len() - self.start, first_record.share_bytes(run_bytes));
-        self.shared_bytes += run_bytes;
         self.record_bytes += byte_count;
         byte_count
     }

@@ -12,8 +12,8 @@ pub use trackmesh_engine::{
     CpuMonitor, Credential, DEFAULT_PRIORITY, EditError, EditId, Endpoint, Epoch, FetchId, GapReason, Grant,
     InterestClass, Limits, OriginId, OutputStatus, Path, PathError, PeerKind, Prefix, PrefixGapReason,
     PrefixSet, Rate, RelayConfig, RelayId, RelayIdError, Scope, Seq, SessionEvent, SessionId, SessionListing,
-    SessionOptions, SharedRuns, Source, SourceHistory, ThreadTimes, Timers, Timestamp, TokenIdentity,
-    WorkerId, check_source_priority, dial, get_counted_work, join_timing, limits, status, wire,
+    SessionOptions, Source, SourceHistory, ThreadTimes, Timers, Timestamp, TokenIdentity, WorkerId,
+    check_source_priority, dial, get_counted_work, join_timing, limits, status, wire,
 };
 pub use trackmesh_relay_core::{
     EXPIRY_CHECK_INTERVAL, RelayCore, RelayWorker, TrackScan, TrackView, WorkerTurn,

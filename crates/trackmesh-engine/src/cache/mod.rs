@@ -13,6 +13,4 @@ use std::sync::atomic::AtomicU32;
 pub use buffer::{prefetch, prefetch_empty_queue, prefetch_for_write, prefetch_slice};
 pub use group_index::GroupIndex;
 pub use log::{Log, Retention};
-pub use segment::{
-    CachedRecord, MAX_SEGMENT_BYTES, RecordRun, Segment, SegmentSlice, SegmentWriter, TrackStatus,
-};
+pub use segment::{CachedRecord, MAX_SEGMENT_BYTES, RecordRun, Segment, SegmentWriter, TrackStatus};

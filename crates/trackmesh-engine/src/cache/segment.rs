@@ -80,22 +80,6 @@ pub struct CachedRecord<'a> {
     is_boundary: bool,
 }
 
-/// Published bytes of a segment, which any thread can read.
-pub struct SegmentSlice {
-    segment: Arc<Segment>,
-    range: Range<usize>,
-}
-
-impl SegmentSlice {
-    pub fn count_bytes(&self) -> usize {
-        self.range.len()
-    }
-
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.segment.buffer.load_contents().bytes[self.range.clone()]
-    }
-}
-
 /// Consecutive encoded records.
 #[derive(Default)]
 pub struct RecordRun<'a> {
@@ -410,12 +394,6 @@ impl<'a> CachedRecord<'a> {
         // The writer is about to modify the lines after the published bytes.
         let offset = usize::from(self.get_entry().offset);
         self.segment.buffer.prefetch(offset, (self.bytes.len() - offset).min(MAX_PREFETCH_BYTES), 0);
-    }
-
-    /// Returns `byte_count` bytes from the start of this record, which are those of a run from [`Self::get_run`].
-    pub fn share_bytes(self, byte_count: usize) -> SegmentSlice {
-        let start = usize::from(self.get_entry().offset);
-        SegmentSlice { segment: self.segment.clone(), range: start..start + byte_count }
     }
 
     /// Returns whether the record starts a group or ends the track.

@@ -178,7 +178,7 @@ impl Responder {
                 batch.write_message(TrackMessage::Repair { fetch_id, alias: track.alias, seqs });
                 count_run(
                     &run,
-                    batch.write_cached_chunk(&run.to_chunk(track.alias, queue_delay), record),
+                    batch.write_chunk(&run.to_chunk(track.alias, queue_delay)),
                     &mut self.state,
                     &mut context.statistics,
                 );

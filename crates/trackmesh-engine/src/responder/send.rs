@@ -189,7 +189,7 @@ impl Responder {
         let (run, cursor) =
             (first_record.get_run(max_records, batch.count_free_bytes()), &mut self.cursors[entry]);
         let queue_delay = cursor.get_queue_delay(context.now, track.queue_delay, first_record.get_arrival());
-        let chunk_bytes = batch.write_cached_chunk(&run.to_chunk(track.alias, queue_delay), first_record);
+        let chunk_bytes = batch.write_chunk(&run.to_chunk(track.alias, queue_delay));
         count_run(&run, chunk_bytes, &mut self.state, &mut context.statistics);
         cursor.next_seq += run.record_count;
         run.frame_count

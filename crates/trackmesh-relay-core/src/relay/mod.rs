@@ -69,19 +69,6 @@ impl RelayCore {
         Self(Engine::new(node, relay))
     }
 
-    /// Like [`crate::Endpoint::poll_output`], but leaves the copying of long runs to the thread that sends the batch.
-    pub fn poll_shared_output(
-        &mut self,
-        now: Timestamp,
-        session: SessionId,
-        batch: &mut Vec<u8>,
-        max_bytes: usize,
-    ) -> (crate::OutputStatus, crate::SharedRuns) {
-        let mut runs = crate::SharedRuns::default();
-        let batch = &mut crate::batch::Batch::new(batch, max_bytes).with_shared_runs(&mut runs);
-        (self.0.poll_output(now, session, batch), runs)
-    }
-
     /// Without an authorizer, every [`crate::Credential::Anonymous`] client is refused.
     pub fn set_authorizer(&mut self, authorizer: Arc<dyn Authorizer>) {
         self.0.role.admission.set_authorizer(authorizer);
