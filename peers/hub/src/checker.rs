@@ -1,12 +1,13 @@
 //! Checks every record that one neighbour receives, and times its joins.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use trackmesh_proto::wire::{Chunk, JoinPoint, RecordKind, TrackMessage};
+use trackmesh_proto::wire::{Chunk, JoinPoint, Overdue, RecordKind, TrackMessage};
 use trackmesh_proto::{Alias, Seq};
 
-use crate::catalog::{Catalog, RecordId, RecordShape, parse_track};
+use crate::catalog::{Catalog, RecordId, RecordShape, Track, parse_track};
 use crate::statistics::Statistics;
 
 /// A join whose group had closed this long before the edit did not start at the open group.
@@ -16,12 +17,20 @@ const MAX_TRACK_LAG_MICROS: u64 = 2_000_000;
 /// A report counts the frames and joins that have waited longer than these, with their wait so far.
 const OVERDUE_FRAME_MICROS: u64 = 150_000;
 const OVERDUE_JOIN_MICROS: u64 = 25_000;
+/// A report samples at most about this many of a track's overdue frames.
+const MAX_OVERDUE_SAMPLES: u32 = 4;
+/// A track with a frame due must have a frame or a notice within this time (P4).
+const NOTICE_TIMEOUT_MICROS: u64 = 3_000_000;
+/// A subscriber interrupts a silent track after an `OVERDUE` with this delay (D16).
+const MIN_NOTICE_DELAY: Duration = Duration::from_millis(1500);
 const MAX_ALIAS: u64 = 1 << 24;
 
 #[derive(Clone, Copy, Default)]
 struct Cursor {
     /// When an edit last added the track.
     covered_micros: u64,
+    /// When the track was last covered or had a record, in milliseconds. It is `u32::MAX` after a notice.
+    heard_ms: u32,
     next_seq: u32,
     next_frame: u32,
     /// While a join lasts: 1 more than the first frame of the group that was open at the edit. Otherwise 0.
@@ -40,6 +49,24 @@ impl Cursor {
         (self.next_seq, self.next_frame, self.next_fragment, self.has_skipped) =
             (seq.0 as u32, frame, 0, true);
     }
+
+    /// Counts a silence that has lasted too long at `now`, and starts the next at `heard_ms`.
+    #[inline]
+    fn end_silence(&mut self, schedule: &Track, statistics: &mut Statistics, now: u64, heard_ms: u32) {
+        statistics.failures.late_notice_count += u64::from(self.is_notice_late(schedule, now));
+        self.heard_ms = heard_ms;
+    }
+
+    #[inline]
+    fn is_notice_late(&self, schedule: &Track, now: u64) -> bool {
+        now > u64::from(self.heard_ms) * 1000 + NOTICE_TIMEOUT_MICROS
+            && now > schedule.get_due_micros(self.next_frame) + NOTICE_TIMEOUT_MICROS
+            && self.is_requested
+    }
+}
+
+fn to_ms(micros: u64) -> u32 {
+    (micros / 1000) as u32
 }
 
 /// The tracks whose coverage changes at an edit's marker.
@@ -71,6 +98,7 @@ impl Checker {
     ) {
         for &track in &removed_tracks {
             let cursor = &mut self.cursors[track];
+            cursor.end_silence(&catalog.tracks[track], statistics, due_micros, u32::MAX);
             cursor.is_requested = false;
             if std::mem::take(&mut cursor.join_frame_count) > 0 && catalog.tracks[track].has_timed_joins() {
                 statistics.black_screen.add_samples(due_micros.saturating_sub(cursor.covered_micros), 1);
@@ -78,7 +106,8 @@ impl Checker {
         }
         for &track in &added_tracks {
             let cursor = &mut self.cursors[track];
-            (cursor.is_requested, cursor.covered_micros) = (true, due_micros);
+            (cursor.is_requested, cursor.covered_micros, cursor.heard_ms) =
+                (true, due_micros, to_ms(due_micros));
             cursor.join_frame_count = catalog.tracks[track].get_open_group_start(due_micros) + 1;
         }
         self.pending_edits.push_back(PendingEdit { removed_tracks, added_tracks });
@@ -103,6 +132,7 @@ impl Checker {
                 seq.0
             );
         }
+        cursor.end_silence(schedule, statistics, now, to_ms(now));
         for record in chunk.iter_records() {
             let id = RecordId {
                 track: track as u32,
@@ -138,6 +168,22 @@ impl Checker {
             }
         }
         self.try_finish_join(catalog, statistics, now, track);
+        Ok(())
+    }
+
+    pub fn check_overdue(
+        &mut self,
+        catalog: &Catalog,
+        statistics: &mut Statistics,
+        now: u64,
+        overdue: &Overdue,
+    ) -> Result<()> {
+        for (alias, _) in
+            overdue.tracks.iter().filter(|entry| Chunk::decode_delay(entry.1) >= MIN_NOTICE_DELAY)
+        {
+            let track = self.get_track(*alias)?;
+            self.cursors[track].end_silence(&catalog.tracks[track], statistics, now, u32::MAX);
+        }
         Ok(())
     }
 
@@ -188,10 +234,12 @@ impl Checker {
             TrackMessage::Withdraw { alias, .. } => {
                 // The cursor of a covered track then falls behind, which the report counts.
                 let track = self.get_track(alias)?;
+                statistics.failures.withdrawal_count += u64::from(self.cursors[track].is_active);
                 self.cursors[track].is_active = false;
             }
             TrackMessage::Gap { alias, gap, .. } => {
                 statistics.overload_count += 1;
+                statistics.failures.gap_count += 1;
                 let track = self.get_track(alias)?;
                 let (cursor, schedule) = (&mut self.cursors[track], &catalog.tracks[track]);
                 ensure!(
@@ -199,6 +247,7 @@ impl Checker {
                     "track {track} has {gap:?} at seq {}",
                     cursor.next_seq
                 );
+                cursor.end_silence(schedule, statistics, now, to_ms(now));
                 cursor.skip_to(gap.seqs.end, schedule.get_group_start(gap.last_group as u32 + 1));
             }
             _ => {}
@@ -207,19 +256,24 @@ impl Checker {
     }
 
     /// Counts what is overdue at `now`, so that frames and joins that never arrive are in the percentiles.
-    pub fn count_overdue(&self, catalog: &Catalog, statistics: &mut Statistics, now: u64) {
+    pub fn count_overdue(&mut self, catalog: &Catalog, statistics: &mut Statistics, now: u64) {
         for (cursor, schedule) in
-            self.cursors.iter().zip(&catalog.tracks).filter(|entry| entry.0.is_requested)
+            self.cursors.iter_mut().zip(&catalog.tracks).filter(|entry| entry.0.is_requested)
         {
+            if cursor.is_notice_late(schedule, now) {
+                cursor.end_silence(schedule, statistics, now, u32::MAX);
+            }
             let wait_micros = now.saturating_sub(cursor.covered_micros);
             if cursor.join_frame_count > 0 && schedule.has_timed_joins() && wait_micros > OVERDUE_JOIN_MICROS
             {
                 statistics.black_screen.add_samples(wait_micros, 1);
             }
             let first_frame = cursor.next_frame.max(schedule.count_due_frames(cursor.covered_micros));
-            for frame in first_frame..schedule.count_due_frames(now.saturating_sub(OVERDUE_FRAME_MICROS)) {
+            let end = schedule.count_due_frames(now.saturating_sub(OVERDUE_FRAME_MICROS));
+            let stride = (end.saturating_sub(first_frame) / MAX_OVERDUE_SAMPLES).max(1);
+            for frame in (first_frame..end).step_by(stride as usize) {
                 let wait_micros = now - schedule.get_due_micros(frame);
-                statistics.delivery.add_samples(wait_micros, 1);
+                statistics.delivery.add_samples(wait_micros, stride.min(end - frame).into());
                 statistics.overload_count +=
                     u64::from(frame == first_frame && wait_micros > MAX_TRACK_LAG_MICROS);
             }
@@ -238,6 +292,9 @@ impl Checker {
         let next_seq = self.get_next_seq(track);
         let (cursor, schedule) = (&mut self.cursors[track], &catalog.tracks[track]);
         ensure!(cursor.is_covered, "track {track} is announced outside the interest set");
+        if !cursor.is_active {
+            cursor.end_silence(schedule, statistics, now, to_ms(now));
+        }
         if let Some(join) = join.filter(|join| join.seq != next_seq) {
             ensure!(
                 !cursor.is_active,

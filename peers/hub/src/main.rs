@@ -8,6 +8,7 @@ mod connection;
 mod driver;
 mod hub;
 mod neighbour;
+mod overload;
 mod publisher;
 mod search;
 mod session;
@@ -54,6 +55,10 @@ struct Options {
     /// Runs these loads in turn in place of the search, and compares CPU time per delivered frame at the last
     #[arg(long, value_delimiter = ',')]
     viewers: Vec<NonZeroUsize>,
+    /// Offers each of these multiples of the capacity to a new hub for 10 s, and compares the shares of the capacity that
+    /// it sends at the last (T16); --viewers gives the capacity of each executable, in place of the search
+    #[arg(long, value_delimiter = ',')]
+    overload: Vec<f64>,
     /// Runs busy loops for this share of the time on each of the hub's cores, in bursts of 3 ms
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..100))]
     busy_percent: u32,
@@ -119,7 +124,11 @@ fn main() -> Result<()> {
             outcomes.push(run_round(&options, &cores, index, options.seed + round as u64, outcomes.last())?);
         }
     }
-    let unit = if options.viewers.is_empty() { "viewers" } else { "ns/frame" };
+    let unit = match (options.overload.is_empty(), options.viewers.is_empty()) {
+        (true, true) => "viewers",
+        (true, false) => "ns/frame",
+        (false, _) => "% of the capacity",
+    };
     for (binary, binary_outcomes) in options.binaries.iter().zip(&outcomes) {
         let rounds =
             Vec::from_iter(binary_outcomes.iter().map(|(value, remark)| format!("{value:.0}{remark}")));
@@ -142,6 +151,9 @@ fn run_round(
     previous: Option<&Outcome>,
 ) -> Result<Outcome> {
     let binary = &options.binaries[binary_index];
+    if !options.overload.is_empty() {
+        return run_overloads(options, cores, binary_index, seed);
+    }
     if let Some((first_count, other_counts)) = options.viewers.split_first() {
         let mut testbed = Testbed::start(binary, options, cores, seed, first_count.get())?;
         let mut step = testbed.measure_step(first_count.get(), options.get_step_duration())?;
@@ -161,6 +173,26 @@ fn run_round(
     };
     let capacity = search::find_capacity(binary, options, cores, seed, first_viewer_count)?;
     Ok((capacity.viewer_count as f64, if capacity.is_driver_limited { " (driver-limited)" } else { "" }))
+}
+
+fn run_overloads(options: &Options, cores: &Cores, binary_index: usize, seed: u64) -> Result<Outcome> {
+    let binary = &options.binaries[binary_index];
+    let select_count = |counts: &[NonZeroUsize]| counts[binary_index.min(counts.len() - 1)].get();
+    let capacity = match options.viewers.is_empty() {
+        true => {
+            search::find_capacity(binary, options, cores, seed, select_count(&options.first_viewers))?
+                .viewer_count
+        }
+        false => select_count(&options.viewers),
+    };
+    ensure!(capacity > 0, "no load has passed");
+    let mut outcome = (0.0, "");
+    for factor in &options.overload {
+        let overload = overload::measure_overload(binary, options, cores, seed, capacity, *factor)?;
+        outcome =
+            (100.0 * overload.throughput_ratio, if overload.has_passed() { outcome.1 } else { " (failed)" });
+    }
+    Ok(outcome)
 }
 
 fn compute_median(outcomes: &[Outcome]) -> f64 {

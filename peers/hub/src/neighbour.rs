@@ -85,6 +85,9 @@ impl Neighbour {
                     }
                     _ => self.scope = Some(Scope::ANY),
                 },
+                Message::Session(SessionMessage::Overdue(overdue)) => {
+                    self.checker.check_overdue(catalog, statistics, now, &overdue)?
+                }
                 Message::Session(_) => {}
             }
             Ok(())

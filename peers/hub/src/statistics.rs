@@ -32,6 +32,24 @@ impl Histogram {
     }
 }
 
+/// What a viewer notices of an overload, besides delay.
+#[derive(Clone, Copy, Default)]
+pub struct Failures {
+    pub gap_count: u64,
+    /// Tracks that have been silent for 3 s with a frame due and no notice, and joins that were not announced in that time.
+    pub late_notice_count: u64,
+    /// Those of covered tracks, whose publishers are all live.
+    pub withdrawal_count: u64,
+}
+
+impl Failures {
+    pub fn merge(&mut self, other: Self) {
+        self.gap_count += other.gap_count;
+        self.late_notice_count += other.late_notice_count;
+        self.withdrawal_count += other.withdrawal_count;
+    }
+}
+
 #[derive(Default)]
 pub struct Statistics {
     pub black_screen: Histogram,
@@ -45,6 +63,7 @@ pub struct Statistics {
     pub join_count: u64,
     /// Gaps, joins at a group that had closed a second before, and tracks that are over 2 s behind.
     pub overload_count: u64,
+    pub failures: Failures,
     /// The first wrong record or message. No load excuses it.
     pub violation: Option<String>,
     /// Why the hub closed a session.
@@ -62,6 +81,7 @@ impl Statistics {
         self.edit_count += other.edit_count;
         self.join_count += other.join_count;
         self.overload_count += other.overload_count;
+        self.failures.merge(other.failures);
         self.violation = self.violation.take().or(other.violation);
         self.close_reason = self.close_reason.take().or(other.close_reason);
     }

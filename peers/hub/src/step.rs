@@ -7,7 +7,7 @@ use crate::statistics::Statistics;
 use crate::usage::ProcessUsage;
 
 const MAX_BLACK_SCREEN_P99_MS: f64 = 25.0;
-const MAX_DELIVERY_P99_MS: f64 = 150.0;
+pub const MAX_DELIVERY_P99_MS: f64 = 150.0;
 /// Beyond either of these, the driver may have caused a failure.
 const MAX_DRIVER_UTILIZATION: f64 = 0.85;
 const MAX_DRIVER_LAG_P99_MS: f64 = 8.0;
@@ -42,8 +42,15 @@ impl Step {
     }
 
     pub fn is_driver_limited(&self) -> bool {
+        self.is_driver_saturated() || self.statistics.driver_lag.get_percentile_ms(99) > MAX_DRIVER_LAG_P99_MS
+    }
+
+    pub fn is_driver_saturated(&self) -> bool {
         self.to_cores(self.driver.cpu_time) > MAX_DRIVER_UTILIZATION * self.driver_core_count as f64
-            || self.statistics.driver_lag.get_percentile_ms(99) > MAX_DRIVER_LAG_P99_MS
+    }
+
+    pub fn compute_frame_rate(&self) -> f64 {
+        self.statistics.frame_count as f64 / self.duration.as_secs_f64()
     }
 
     pub fn compute_nanos_per_frame(&self) -> f64 {

@@ -123,12 +123,13 @@ impl<'a> Testbed<'a> {
                 .spawn()
         });
         let lock_times = self.hub.read_lock_times();
-        let Statistics { close_reason, .. } = self.take_statistics()?;
+        let Statistics { close_reason, failures, .. } = self.take_statistics()?;
         let (start, stolen_time) = (Instant::now(), self.cores.read_stolen_time()?);
         let (hub, driver) = (ProcessUsage::read(hub_pid)?, ProcessUsage::read(driver_pid)?);
         sleep(duration);
         let mut statistics = self.take_statistics()?;
         statistics.close_reason = close_reason.or(statistics.close_reason);
+        statistics.failures.merge(failures);
         let (duration, core_count) = (start.elapsed(), self.cores.hub.len() + self.cores.driver.len());
         let step = Step {
             viewer_count,
