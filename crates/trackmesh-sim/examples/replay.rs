@@ -9,7 +9,14 @@ use trackmesh_sim::{HostConfig, NodeConfig, millis, seconds};
 use trackmesh_trace::{SECOND, Trace};
 
 /// The counters that show a reaction to a stall.
-const COUNTERS: [&str; 7] = [
+const COUNTERS: [&str; 14] = [
+    "claim_requests_sent",
+    "edge_promotions",
+    "origins_lost",
+    "path_retractions_sent",
+    "path_updates_sent",
+    "seqno_requests_sent",
+    "standbys_promoted",
     "slow_host_detections",
     "upstream_changes",
     "load_moves",
@@ -33,6 +40,14 @@ struct Arguments {
     /// Each adds 3 ms to every wake-up
     #[arg(long, default_value_t = 10)]
     busy_loops: usize,
+    /// The seconds in which every charged relay has `--peak-factor` times its cost factor
+    #[arg(long, value_delimiter = ',')]
+    peak_seconds: Vec<u64>,
+    #[arg(long, default_value_t = 1.0)]
+    peak_factor: f64,
+    /// Each relay's speed is drawn every second, between its own and this fraction of it, as on a host that loses CPU time
+    #[arg(long, default_value_t = 1.0)]
+    min_speed: f64,
     /// Makes every node report a shortage of CPU, so that none moves for lag
     #[arg(long)]
     no_moves: bool,
@@ -56,16 +71,23 @@ fn main() -> Result<()> {
     }
     let is_charged = |name: &str| arguments.charge.iter().any(|word| name.contains(word));
     let relays = Vec::from_iter(world.iter_relays().filter(|relay| is_charged(world.get_name(*relay))));
+    let (mut hosts, mut rng) = (Vec::new(), fastrand::Rng::with_seed(arguments.seed));
     for relay in &relays {
         let host =
             world.add_host(HostConfig { core_count: 1, cost_factor: arguments.cost_factor }, &[*relay]);
         if arguments.starve.iter().any(|word| world.get_name(*relay).ends_with(word)) {
             world.set_busy_loop_count(host, arguments.busy_loops);
         }
+        hosts.push(host);
     }
     let (mut rows, mut last_values) = (BTreeMap::<String, BTreeMap<u64, u64>>::new(), BTreeMap::new());
     let columns = arguments.first_second..=trace.end / SECOND;
     for second in 1..=*columns.end() {
+        for host in &hosts {
+            let speed = 1.0 - (1.0 - arguments.min_speed) * rng.f64().powi(2);
+            let peak_factor = if arguments.peak_seconds.contains(&second) { arguments.peak_factor } else { 1.0 };
+            replay.world.set_cost_factor(*host, arguments.cost_factor * peak_factor / speed);
+        }
         let totals = replay.run_until(seconds(second))?;
         let world = &mut replay.world;
         for join in totals.joins.iter().filter(|join| join.wait >= millis(arguments.slow_join_ms)) {
