@@ -190,6 +190,11 @@ impl Timers {
         (self.heartbeat_interval / 4).max(self.flush_interval)
     }
 
+    /// Returns the `close_timeout` of a session with a relay that is short of CPU (L1).
+    pub fn get_shortage_close_timeout(&self) -> Duration {
+        self.close_timeout.saturating_mul(9) / 4
+    }
+
     /// Returns how long a route stays pending after a change of upstream (E7).
     pub fn get_pending_timeout(&self) -> Duration {
         self.unusable_timeout.saturating_mul(2)

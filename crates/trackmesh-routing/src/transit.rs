@@ -24,6 +24,8 @@ const UPDATE_DELAY: Duration = Duration::from_millis(2);
 const OFFER_DELAY: Duration = Duration::from_millis(50);
 /// Further changes postpone an offer, or its acceptance, by at most this.
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(1);
+/// A relay that is short of CPU, or whose neighbours are, learns of origins late. An offer must then have lasted this long.
+const SHORTAGE_OFFER_DELAY: Duration = Duration::from_secs(4);
 /// Each promotion costs a whole table on each link of the edge, so a relay accepts only this many offers in each
 /// [`ACCEPT_INTERVAL`]. Two edges survive the failure of one.
 const MAX_ACCEPTED_OFFERS: usize = 2;
@@ -72,6 +74,7 @@ pub struct Transit {
     /// The offers that have been accepted before `accept_interval_end`.
     accepted_count: usize,
     accept_interval_end: Timestamp,
+    is_short_of_cpu: bool,
 
     /// The other fields are those of an edge.
     promoted_at: Option<Timestamp>,
@@ -128,6 +131,13 @@ impl Router {
     /// Returns whether this relay advertises only its own origin, because it is an edge that nobody needs.
     pub fn is_stub(&self) -> bool {
         self.is_edge && self.transit.promoted_at.is_none()
+    }
+
+    /// Postpones promotions while this relay or its neighbours are short of CPU, because each adds a table to their work.
+    pub fn set_cpu_shortage(&mut self, now: Timestamp, is_short_of_cpu: bool) {
+        if std::mem::replace(&mut self.transit.is_short_of_cpu, is_short_of_cpu) && !is_short_of_cpu {
+            self.transit.schedule_check(now);
+        }
     }
 
     /// Returns the isolation of this edge that lasts, or has ended within one retention.
@@ -344,6 +354,9 @@ impl Router {
             let Some(offered_at) = state.offered_at.filter(|_| !state.is_offer_accepted) else { continue };
             let wait = Debounce { first_change_at: offered_at, last_change_at: transit.summary_changed_at };
             let mut deadline = wait.get_deadline(OFFER_DELAY, MAX_POSTPONEMENT);
+            if transit.is_short_of_cpu {
+                deadline = deadline.max(offered_at + SHORTAGE_OFFER_DELAY);
+            }
             if transit.accepted_count == MAX_ACCEPTED_OFFERS {
                 deadline = deadline.max(transit.accept_interval_end);
             }
@@ -359,7 +372,7 @@ impl Router {
     }
 
     fn select_detour_edges(&self) -> Vec<NeighbourIndex> {
-        if !self.transit.published_summary.has_degraded_paths {
+        if !self.transit.published_summary.has_degraded_paths || self.transit.is_short_of_cpu {
             return Vec::new();
         }
         let mut edges = self.neighbours.list_usable(|neighbour| {

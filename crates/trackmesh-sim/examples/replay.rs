@@ -85,7 +85,8 @@ fn main() -> Result<()> {
     for second in 1..=*columns.end() {
         for host in &hosts {
             let speed = 1.0 - (1.0 - arguments.min_speed) * rng.f64().powi(2);
-            let peak_factor = if arguments.peak_seconds.contains(&second) { arguments.peak_factor } else { 1.0 };
+            let peak_factor =
+                if arguments.peak_seconds.contains(&second) { arguments.peak_factor } else { 1.0 };
             replay.world.set_cost_factor(*host, arguments.cost_factor * peak_factor / speed);
         }
         let totals = replay.run_until(seconds(second))?;

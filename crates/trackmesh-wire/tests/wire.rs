@@ -149,6 +149,7 @@ fn encodes_session_messages() {
         (SessionMessage::HeartbeatInterval(AGE), b"\x60\x01\x64"),
         (SessionMessage::RetryAfter(AGE), b"\x61\x01\x64"),
         (SessionMessage::HasFallback, b"\x62\0"),
+        (SessionMessage::Busy, b"\x65\0"),
         (
             SessionMessage::HostLoad(HostLoad { input_delay: AGE, run_percent: 30, is_slow: true }),
             b"\x64\x03\x64\x1e\x01",

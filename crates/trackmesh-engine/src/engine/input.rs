@@ -59,9 +59,10 @@ impl<R: Role> Engine<R> {
         let silent_since = if has_input { session.detector.handle_input(now) } else { now };
         let (id, ack_delay) = (session.id, session.get_ack_delay(now, &self.node.context.timers));
         if ack_delay > 0 {
-            if now
-                >= silent_since + session.get_expected_interval(&self.node.context.timers) + MIN_STALL_DELAY
-            {
+            let excess =
+                now.duration_since(silent_since + session.get_expected_interval(&self.node.context.timers));
+            session.detector.record_silence(now, excess);
+            if excess >= MIN_STALL_DELAY {
                 self.role.handle_stall(&mut self.node, id, silent_since);
             }
             self.report_link_delays(slot, ack_delay);
@@ -92,7 +93,7 @@ impl<R: Role> Engine<R> {
         }
     }
 
-    fn report_link_delays(&mut self, slot: Slot, ack_delay: u8) {
+    pub(super) fn report_link_delays(&mut self, slot: Slot, ack_delay: u8) {
         let session = &self.node.sessions[slot];
         let (delay, progress) = (&session.link_delay, session.get_progress(self.node.now()));
         let outbound_delay = session.send_window.bound_delay(progress, Chunk::decode_delay(delay.outbound));
@@ -304,6 +305,7 @@ impl<R: Role> Engine<R> {
                 peer.max_lag = max_lag;
                 self.role.handle_peer_limits(&mut self.node, id)
             }
+            (Message::Session(SessionMessage::Busy), true) => session.detector.handle_busy(now),
             (Message::Session(SessionMessage::Ping), true) => {
                 session.heartbeats.is_ack_due = true;
                 self.node.context.urgent.push(slot);

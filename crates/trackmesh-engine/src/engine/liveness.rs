@@ -19,18 +19,28 @@ use crate::{CloseCode, CloseReason, Timestamp};
 const DENSE_TICK_COUNT: u32 = 8;
 /// With many sessions, an `ACK` joins other output from this many ticks before its deadline, so that it rarely needs a write of its own.
 const ACK_LEAD_TICKS: u32 = 3;
+/// A neighbour that is short of CPU may be this many times as late as it has recently been. It is also the greatest
+/// extension, in `unusable_timeout`s.
+const SLOW_LINK_FACTOR: u32 = 3;
 
-/// Returns whether a shortage of CPU at the relay may explain the silence of a client's session. A close would only add a
-/// handshake to that shortage. The session still becomes unusable, so a client with a fallback moves.
+/// Returns whether a shortage of CPU at a relay may explain the silence of a session. A close would only add a handshake
+/// and its listings to that shortage. The session still becomes unusable, so its traffic moves.
 fn is_shortage_likely(session: &Session, context: &Context, is_client: bool) -> bool {
-    match is_client {
-        true => session.peer.is_none() || session.peer_health.is_short_of_cpu,
-        false => {
-            !session.has_relay_peer()
-                && context
-                    .local_health
-                    .has_shortage_since(context.now.saturating_sub(context.timers.close_timeout))
+    session.peer_health.is_short_of_cpu
+        || match is_client {
+            true => session.peer.is_none(),
+            false => context
+                .local_health
+                .has_shortage_since(context.now.saturating_sub(context.timers.close_timeout)),
         }
+}
+
+/// Returns how much longer than usual a relay waits for a neighbour that is slow for lack of CPU.
+fn get_slow_link_extension(session: &Session, context: &Context) -> Duration {
+    let excess = session.detector.get_longest_silence(context.now);
+    match !excess.is_zero() && session.has_shortage(context) {
+        true => (SLOW_LINK_FACTOR * excess).min(SLOW_LINK_FACTOR * context.timers.unusable_timeout),
+        false => Duration::ZERO,
     }
 }
 
@@ -52,6 +62,16 @@ impl<R: Role> Engine<R> {
         if !self.node.sessions.is_empty() {
             let time = self.check_schedule.get_next_heartbeat(context.now, period);
             context.timer_table.set(Timer::Heartbeat, time);
+        }
+        if R::IS_CLIENT {
+            for session in self.node.sessions.iter() {
+                context.reactions.record_shortage(
+                    context.now,
+                    session.id.into(),
+                    session.peer_health.find_shortage(),
+                );
+            }
+            context.reactions.refill(context.now, 0);
         }
         context.joins.history.expire_spans(context.now);
         self.role.handle_heartbeat(&mut self.node);
@@ -135,13 +155,14 @@ impl<R: Role> Engine<R> {
         let is_overloaded = |session: &Session| {
             session.peer_health.is_short_of_cpu && !session.heartbeats.peer_request.is_zero()
         };
-        match R::IS_CLIENT
-            && sessions.len() > 1
-            && sessions[slot].is_usable
-            && sessions.iter().all(is_overloaded)
-        {
-            true => timers.close_timeout,
-            false => timers.unusable_timeout,
+        if !sessions[slot].is_usable {
+            timers.unusable_timeout
+        } else if !R::IS_CLIENT && sessions[slot].has_relay_peer() {
+            timers.unusable_timeout + get_slow_link_extension(&sessions[slot], &self.node.context)
+        } else if R::IS_CLIENT && sessions.len() > 1 && sessions.iter().all(is_overloaded) {
+            timers.close_timeout
+        } else {
+            timers.unusable_timeout
         }
     }
 
@@ -160,7 +181,7 @@ impl<R: Role> Engine<R> {
         };
         let mut close_timeout = self.role.get_close_timeout(context, session);
         if is_shortage_likely(session, context, R::IS_CLIENT) {
-            close_timeout = close_timeout.max(timers.close_timeout.saturating_mul(9) / 4);
+            close_timeout = close_timeout.max(timers.get_shortage_close_timeout());
         }
         let close_timeout = close_timeout.saturating_add(extension);
         let unusable_at = since + unusable_timeout.saturating_add(extension);
@@ -195,6 +216,10 @@ impl<R: Role> Engine<R> {
         if session.peer.is_some() && std::mem::replace(&mut session.is_usable, is_usable) != is_usable {
             context.statistics.add(Counter::SessionsUnusable, (!is_usable).into());
             self.role.handle_usability_change(&mut self.node, id, is_usable);
+        } else if !R::IS_CLIENT && is_usable && unusable_timeout > timers.unusable_timeout {
+            // No input shows the delay of a silent link, and its tracks need their notices (D16).
+            let ack_delay = session.get_ack_delay(now, timers);
+            self.report_link_delays(slot, ack_delay);
         }
         Some(if is_usable { unusable_at } else { close_at })
     }

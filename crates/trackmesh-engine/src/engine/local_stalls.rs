@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{Engine, Role};
+use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::timer::Timer;
 use crate::{CloseCode, CloseReason, Timestamp};
@@ -45,7 +46,13 @@ impl<R: Role> Engine<R> {
         if delay > MIN_STALL_DURATION {
             self.check_schedule.set_start(now);
         }
-        if pause <= self.node.timers().close_timeout {
+        let context = &self.node.context;
+        // The peers of a relay that has reported a shortage wait longer.
+        let max_pause = match context.reactions.is_short_of_cpu(Slot::LOCAL) {
+            true => context.timers.get_shortage_close_timeout(),
+            false => context.timers.close_timeout,
+        };
+        if pause <= max_pause {
             return self.discount_local_stall(delay);
         }
         self.node.context.statistics.increment(Counter::LocalStalls);

@@ -99,7 +99,11 @@ impl<R: Role> Engine<R> {
 
     fn write_ack(&mut self, slot: Slot, batch: &mut Batch<'_>) {
         let (now, session) = (self.node.context.now, &mut self.node.sessions[slot]);
+        let is_busy = session.has_unhandled_input() && !session.heartbeats.has_progress(session.bytes_read);
         batch.write_session_message(session.heartbeats.build_ack(now, session.bytes_read));
+        if is_busy && !R::IS_CLIENT && session.has_relay_peer() {
+            batch.write_session_message(SessionMessage::Busy);
+        }
         if let Some(clock) = session.link_delay.take_clock(now, session.count_record_bytes()) {
             batch.write_session_message(clock);
         }

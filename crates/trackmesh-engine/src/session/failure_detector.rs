@@ -6,6 +6,8 @@ use crate::{CloseCode, CloseReason, Timestamp};
 
 /// An `ACK` may queue behind a batch for this long: 96 KiB at 26 kbit/s.
 const MAX_ACK_DELAY: Duration = Duration::from_secs(30);
+/// A silence counts toward [`FailureDetector::get_longest_silence`] for this long.
+const SILENCE_MEMORY: Duration = Duration::from_secs(10);
 
 /// A peer makes progress while it sends, and acknowledges what it is sent.
 #[derive(Debug)]
@@ -23,6 +25,8 @@ pub struct FailureDetector {
     last_round_trip_at: Timestamp,
     /// Earlier silence does not count, because the peer was allowed a longer interval.
     silence_start: Timestamp,
+    /// The excess over its heartbeat interval of a silence that the peer has ended, and when it did.
+    longest_silence: (Duration, Timestamp),
 }
 
 impl FailureDetector {
@@ -37,6 +41,7 @@ impl FailureDetector {
             last_output: (0, now),
             last_round_trip_at: now,
             silence_start: now,
+            longest_silence: (Duration::ZERO, now),
         }
     }
 
@@ -57,6 +62,25 @@ impl FailureDetector {
     /// Returns the time of the previous input.
     pub fn handle_input(&mut self, now: Timestamp) -> Timestamp {
         std::mem::replace(&mut self.last_input_at, now)
+    }
+
+    /// Records that the peer has ended a silence, or a period without progress, that exceeded its heartbeat interval by
+    /// `excess`.
+    pub fn record_silence(&mut self, now: Timestamp, excess: Duration) {
+        if excess >= self.get_longest_silence(now) {
+            self.longest_silence = (excess, now);
+        }
+    }
+
+    /// Returns the greatest recent argument of [`Self::record_silence`].
+    pub fn get_longest_silence(&self, now: Timestamp) -> Duration {
+        let (excess, time) = self.longest_silence;
+        if now < time + SILENCE_MEMORY { excess } else { Duration::ZERO }
+    }
+
+    /// Handles `BUSY`. The output has arrived, so the connection works in both directions.
+    pub fn handle_busy(&mut self, now: Timestamp) {
+        self.last_progress_at = now;
     }
 
     pub fn handle_output(&mut self, now: Timestamp, byte_count: usize) {

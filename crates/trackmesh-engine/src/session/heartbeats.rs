@@ -94,6 +94,11 @@ impl Heartbeats {
         !self.is_dialler && !self.peer_request.is_zero() && self.peer_request == self.local_request
     }
 
+    /// Returns whether an `ACK` with `bytes_read` would exceed the last one.
+    pub fn has_progress(&self, bytes_read: u64) -> bool {
+        bytes_read > self.last_ack_bytes
+    }
+
     pub fn build_ack(&mut self, now: Timestamp, bytes_read: u64) -> SessionMessage<'static> {
         (self.is_ack_due, self.last_ack_at, self.last_ack_bytes) = (false, now, bytes_read);
         SessionMessage::Ack { bytes_read }

@@ -108,6 +108,7 @@ mod slices;
 mod slow_fallbacks;
 mod slow_hosts;
 mod slow_paths;
+mod slow_peers;
 mod small_caches;
 mod soaks;
 mod source_switches;

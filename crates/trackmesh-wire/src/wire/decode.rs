@@ -98,6 +98,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::RetryAfter => {
             Message::Session(SessionMessage::RetryAfter(reader.read_duration("delay")?))
         }
+        MessageType::Busy => Message::Session(SessionMessage::Busy),
         MessageType::HasFallback => Message::Session(SessionMessage::HasFallback),
         MessageType::Backlog => Message::Session(SessionMessage::Backlog(reader.read_duration("duration")?)),
         MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),

@@ -157,6 +157,7 @@ impl SessionMessage<'_> {
                 body.write_duration(*delay);
                 MessageType::RetryAfter
             }
+            Self::Busy => MessageType::Busy,
             Self::HasFallback => MessageType::HasFallback,
             Self::Backlog(duration) => {
                 body.write_duration(*duration);

@@ -72,6 +72,7 @@ pub(super) enum MessageType {
     HasFallback = 0x62,
     Backlog = 0x63,
     HostLoad = 0x64,
+    Busy = 0x65,
     PublishGrant = 0x68,
     TokenRefused = 0x69,
     Leaf = 0x6c,
@@ -143,6 +144,8 @@ pub enum SessionMessage<'a> {
     Ack {
         bytes_read: u64,
     },
+    /// Follows an `Ack` that shows no progress, although input has arrived and waits for the sender's CPU (L1).
+    Busy,
     /// Requests an immediate `Ack`.
     Ping,
     /// The receiver may send `Ack` this rarely. Zero is its own interval (L1).

@@ -40,7 +40,8 @@ impl Subscriber {
         id: TrackId,
         age: Duration,
     ) {
-        if context.has_outbox_capacity(slot) && self.seek_retries.try_send(context.now, id) {
+        let is_behind = context.reactions.is_behind(slot);
+        if context.has_outbox_capacity(slot) && self.seek_retries.try_send(context.now, id, is_behind) {
             let (path, epoch) = (inbound_tracks[id].path.clone(), inbound_tracks[id].epoch);
             let body = QueryBody::Seek { path, epoch, target: SeekTarget::Age(age) };
             // The send time gives the round trip, and identifies an answer for an earlier coverage of the path.

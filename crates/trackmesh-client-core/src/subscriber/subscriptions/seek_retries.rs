@@ -23,8 +23,9 @@ pub(super) struct SeekRetries {
 }
 
 impl SeekRetries {
-    /// Returns whether a `SEEK` of track `id` may be sent, and if so records it.
-    pub fn try_send(&mut self, now: Timestamp, id: TrackId) -> bool {
+    /// Returns whether a `SEEK` of track `id` may be sent, and if so records it. A relay that `is_behind` (R12) is
+    /// expected to answer late, and gets no speculative retry.
+    pub fn try_send(&mut self, now: Timestamp, id: TrackId, is_behind: bool) -> bool {
         let may_be_in_flight = |sent_at: &Timestamp| {
             *sent_at >= self.last_answered_send_time && now < *sent_at + MAX_RETRY_DELAY
         };
@@ -32,7 +33,7 @@ impl SeekRetries {
             if now >= self.interval_end {
                 (self.interval_end, self.speculative_count) = (now + SEEK_RETRY_INTERVAL, 0);
             }
-            if self.speculative_count == MAX_SPECULATIVE_RETRIES {
+            if is_behind || self.speculative_count == MAX_SPECULATIVE_RETRIES {
                 return false;
             }
             self.speculative_count += 1;

@@ -62,10 +62,15 @@ impl Relay {
             self.measure_output_lag(context, self.neighbours.values().copied());
         self.update_shortages(context, sessions);
         self.balancer.has_saturated_upstreams = self.has_saturated_upstreams(context, sessions);
+        self.balancer.is_shortage_widespread = self.is_shortage_widespread(context, sessions);
         let has_saturated_next_hops = self.has_saturated_next_hops(context);
         let (now, balancer) = (context.now, &mut self.balancer);
         let is_short_of_cpu = is_short_of_cpu(context) || is_throttled(context);
         context.reactions.record_shortage(now, Slot::LOCAL, is_short_of_cpu.then_some(0));
+        self.router.set_cpu_shortage(
+            now,
+            balancer.is_shortage_widespread || context.reactions.is_short_of_cpu(Slot::LOCAL),
+        );
         // A relay that has recently been short of CPU itself may be so again.
         let shortage_distance =
             context.reactions.find_shortage(Slot::LOCAL).map_or(0, |distance| distance.max(1));
@@ -147,6 +152,14 @@ impl Relay {
             && upstreams.all(|session| {
                 is_short_of_cpu(session) || sessions[Slot::from(session)].peer_health.has_saturated_upstreams
             })
+    }
+
+    /// Returns whether two or more of the neighbours that are no edges, and a third of them, are short of CPU.
+    fn is_shortage_widespread(&self, context: &Context, sessions: &SessionTable) -> bool {
+        let slots = self.neighbours.values().map(|session| Slot::from(*session));
+        let slots = slots.filter(|slot| sessions[*slot].get_peer().is_edge != Some(true));
+        let short_count = slots.clone().filter(|slot| context.reactions.is_short_of_cpu(*slot)).count();
+        short_count >= 2 && 3 * short_count >= slots.count()
     }
 
     /// Returns whether a client that moved here would get most origins through a neighbour that is short of CPU.

@@ -184,6 +184,9 @@ impl Relay {
         origin: OriginId,
         LoadMigration { load, condition, .. }: &LoadMigration,
     ) {
+        if self.balancer.is_shortage_widespread {
+            return;
+        }
         self.router.request_feasible_paths(origin);
         // The edits that split an origin leave a neighbour's interest empty for a moment.
         let is_useful = self.forwarder.has_demand(origin)

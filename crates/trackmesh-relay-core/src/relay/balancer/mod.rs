@@ -62,6 +62,7 @@ pub(super) struct Balancer {
     probe_batch: ProbeBatch,
     /// As of the last heartbeat.
     has_saturated_upstreams: bool,
+    is_shortage_widespread: bool,
     client_reports: health::ClientReports,
     /// The fraction of an origin that is still to leave an upstream which is behind.
     leaving_count: f64,
@@ -75,6 +76,7 @@ impl Balancer {
             Default::default();
         Self {
             has_saturated_upstreams: false,
+            is_shortage_widespread: false,
             client_reports: Default::default(),
             kept_sources: KeptSources::default(),
             return_times,

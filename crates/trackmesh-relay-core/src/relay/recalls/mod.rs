@@ -29,6 +29,8 @@ use std::time::Duration;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// An upstream that is behind (R12) answers late.
+const LATE_RETRY_INTERVAL: Duration = Duration::from_secs(4);
 
 #[derive(Debug)]
 pub(super) struct Recalls {
@@ -420,8 +422,11 @@ impl Recalls {
                 self.last_query_id += 1;
                 recall.query_id = self.last_query_id;
             }
+            let slot = inbound_state.find_upstream_slot(scope);
+            let is_behind = slot.is_some_and(|slot| context.reactions.is_behind(slot));
             // A retry may go to another upstream.
-            (recall.retry_at, recall.listing) = (context.now + RETRY_INTERVAL, Listing::Due);
+            recall.retry_at = context.now + if is_behind { LATE_RETRY_INTERVAL } else { RETRY_INTERVAL };
+            recall.listing = Listing::Due;
             let max_age = recall.since.map_or(Duration::MAX, |time| context.now.duration_since(time));
             let (prefix, cursor) = (recall.prefix.clone(), recall.cursor);
             let to_query = |body| Query::new(recall.query_id, scope, body);
@@ -429,7 +434,7 @@ impl Recalls {
                 answers.push(to_query(
                     origin_tracks.tombstones.get_log().list_page(context, &prefix, max_age, cursor),
                 ));
-            } else if let Some(slot) = inbound_state.find_upstream_slot(scope) {
+            } else if let Some(slot) = slot {
                 context.try_send_query(slot, to_query(QueryBody::Recall { prefix, max_age, cursor }).into());
             }
         }

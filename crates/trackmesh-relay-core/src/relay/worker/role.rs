@@ -58,9 +58,9 @@ impl Role for WorkerRole<'_> {
 
     #[inline]
     fn accepts_message(&self, session: &Session, message: &Message<'_>) -> bool {
-        use SessionMessage::{Ack, Clock, HeartbeatInterval, Ping};
+        use SessionMessage::{Ack, Busy, Clock, HeartbeatInterval, Ping};
         session.peer.as_ref().is_some_and(|peer| match message {
-            Message::Session(Ack { .. } | Clock { .. } | HeartbeatInterval(_) | Ping) => true,
+            Message::Session(Ack { .. } | Busy | Clock { .. } | HeartbeatInterval(_) | Ping) => true,
             Message::Track(message) => {
                 message.is_request()
                     && peer.kind != PeerKind::Publisher
