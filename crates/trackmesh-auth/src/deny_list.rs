@@ -5,6 +5,7 @@ use std::fmt::{self, Display};
 use std::marker::PhantomData;
 use std::path::Path;
 use std::str::FromStr;
+use std::sync::OnceLock;
 
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, Visitor};
@@ -13,10 +14,10 @@ use trackmesh_engine::{CloseCode, CloseReason, Prefix, PrefixSet, RelayId, Token
 
 use crate::deny_list_recovery::{decode_lossily, split_entries};
 use crate::file::{decode_text, read_bytes, read_text_file};
-use crate::{AuthError, PeerCertificate};
+use crate::{AuthError, PeerCertificate, compute_hash};
 
 /// About 750,000 token ids.
-const MAX_FILE_BYTES: u64 = 32 << 20;
+pub(crate) const MAX_FILE_BYTES: u64 = 32 << 20;
 
 /// The content of a deny list file. The default denies nothing.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -33,6 +34,10 @@ pub struct DenyList {
     /// No client may receive, list or publish a track below one of these.
     #[serde(deserialize_with = "parse_entries::<_, Prefix, _>")]
     pub prefixes: PrefixSet,
+    /// Orders the lists of one URL.
+    pub version: Option<u64>,
+    #[serde(skip)]
+    digest: OnceLock<String>,
 }
 
 impl DenyList {
@@ -52,9 +57,14 @@ impl DenyList {
 
     /// Parses each entry by itself, so that an invalid one affects no other.
     fn add_valid_entries(&mut self, text: &str) {
-        let mut prefixes = Vec::from_iter(self.prefixes.iter().cloned());
         let documents = split_entries(text).into_iter().map(|(key, entry)| format!("{key} = [{entry}]"));
-        for list in documents.filter_map(|document| toml::from_str::<Self>(&document).ok()) {
+        self.add_entries(documents.filter_map(|document| toml::from_str(&document).ok()));
+    }
+
+    pub(crate) fn add_entries(&mut self, lists: impl IntoIterator<Item = Self>) {
+        let mut prefixes = Vec::from_iter(self.prefixes.iter().cloned());
+        self.digest.take();
+        for list in lists {
             self.token_ids.extend(list.token_ids);
             self.subjects.extend(list.subjects);
             self.relay_ids.extend(list.relay_ids);
@@ -72,8 +82,57 @@ impl DenyList {
     }
 
     pub fn count_entries(&self) -> usize {
-        let Self { token_ids, subjects, relay_ids, certificate_serials, prefixes } = self;
+        let Self { token_ids, subjects, relay_ids, certificate_serials, prefixes, .. } = self;
         token_ids.len() + subjects.len() + relay_ids.len() + certificate_serials.len() + prefixes.len()
+    }
+
+    /// Returns how many entries `other` does not deny.
+    pub(crate) fn count_entries_outside(&self, other: &Self) -> usize {
+        self.token_ids.difference(&other.token_ids).count()
+            + self.subjects.difference(&other.subjects).count()
+            + self.relay_ids.difference(&other.relay_ids).count()
+            + self.certificate_serials.difference(&other.certificate_serials).count()
+            + self.prefixes.iter().filter(|prefix| !other.prefixes.covers(prefix)).count()
+    }
+
+    /// Returns a digest of the entries, which depends neither on their order nor on the syntax of the file.
+    pub fn get_digest(&self) -> &str {
+        self.digest.get_or_init(|| {
+            let entries = self.list_tables().into_iter().flat_map(|(key, entries)| {
+                entries.map(move |entry| compute_hash([key, " ", entry].concat()))
+            });
+            format!("{:016x}", entries.fold(0, u64::wrapping_add))
+        })
+    }
+
+    /// Returns a file with the same entries and version.
+    pub(crate) fn format_toml(&self) -> String {
+        let mut text = String::new();
+        for (key, entries) in self.list_tables() {
+            text.extend([key, "=["]);
+            for entry in entries {
+                // Apart from this character, a JSON string is a TOML string.
+                let string = serde_json::Value::from(entry).to_string().replace('\x7f', "\\u007f");
+                let is_pattern = if key == "prefixes" { Prefix::is_pattern } else { String::is_pattern };
+                match is_pattern(entry) || entry.trim() != entry {
+                    true => text.extend(["{literal=", &string, "},"]),
+                    false => text.extend([&string, ","]),
+                }
+            }
+            text.push_str("]\n");
+        }
+        text.extend(self.version.map(|version| format!("version={version}\n")));
+        text
+    }
+
+    fn list_tables(&self) -> [(&'static str, Box<dyn Iterator<Item = &str> + '_>); 5] {
+        [
+            ("token_ids", Box::new(self.token_ids.iter().map(String::as_str))),
+            ("subjects", Box::new(self.subjects.iter().map(String::as_str))),
+            ("relay_ids", Box::new(self.relay_ids.iter().map(RelayId::as_str))),
+            ("certificate_serials", Box::new(self.certificate_serials.iter().map(|serial| &*serial.0))),
+            ("prefixes", Box::new(self.prefixes.iter().map(Prefix::as_str))),
+        ]
     }
 
     pub(crate) fn check_token(&self, identity: &TokenIdentity) -> Result<(), CloseReason> {
@@ -124,7 +183,7 @@ impl FromStr for SerialNumber {
         {
             return Err("a serial number has 1 to 40 hexadecimal digits; see `openssl x509 -serial`".into());
         }
-        Ok(Self(significant_digits.into()))
+        Ok(Self(format!("{significant_digits:0>1}")))
     }
 }
 

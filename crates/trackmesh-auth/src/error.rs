@@ -20,6 +20,12 @@ pub enum AuthError {
     InvalidContent { file_name: String, cause: String },
     #[error("{file_name}: the certificate is not valid yet; check this host's clock")]
     NotYetValid { file_name: String },
+    #[error("cannot get deny list {url}: {cause}")]
+    DenyListUnavailable { url: String, cause: String },
+    #[error("cannot save the deny list in {}: {cause}; set `auth.state_directory` (--state-dir)", path.display())]
+    StateDirectory { path: PathBuf, cause: io::Error },
+    #[error("a deny list URL requires `auth.state_directory` (--state-dir), because `HOME` is not set")]
+    NoStateDirectory,
     #[error("host {host:?} is neither a DNS name nor an IP address")]
     InvalidHost { host: String },
     #[error("host `{RELAY_SERVER_NAME}` would let a gateway answer as a relay")]
@@ -34,13 +40,22 @@ pub enum AuthError {
     Sign(#[from] jsonwebtoken::errors::Error),
 }
 
+impl AuthError {
+    /// Returns whether a restart may succeed without a change of the configuration.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::NotYetValid { .. } | Self::DenyListUnavailable { .. })
+    }
+}
+
 /// Returns `path`, or a placeholder if it is a PEM document or a JWT that was given in place of a file name.
 pub fn redact_path(path: &Path) -> &Path {
     let text = path.to_string_lossy();
     // `LS0tLS1CRUdJT` is the base64 of `-----BEGIN`, and `eyJ` begins the header and the claims of a JWT.
     let is_pem = text.contains("-----BEGIN") || text.contains("LS0tLS1CRUdJT");
     let is_jwt = text.split_once("eyJ").is_some_and(|(_, rest)| rest.contains(".eyJ"));
-    if is_pem || is_jwt { Path::new("<a credential in place of a file name>") } else { path }
+    // A mistyped URL has the password of its user information.
+    let is_url = text.starts_with("http") && text.contains(':') || text.contains("/https:");
+    if is_pem || is_jwt || is_url { Path::new("<a credential in place of a file name>") } else { path }
 }
 
 #[cfg(test)]

@@ -23,6 +23,7 @@ mod certificate;
 mod certificate_proof;
 mod chain;
 mod deny_list;
+mod deny_list_feed;
 mod deny_list_recovery;
 mod error;
 mod file;
@@ -32,10 +33,11 @@ mod token;
 
 use std::time::{Duration, SystemTime};
 
-pub use access::{AccessPolicy, AccessSettings};
+pub use access::{AccessPolicy, AccessSettings, DenyListStatus};
 pub use certificate::{CertificateAuthority, CertificatePair, parse_relay_id};
 pub use chain::{PeerCertificate, find_chain_expiry, parse_validity_start};
 pub use deny_list::DenyList;
+pub use deny_list_feed::is_url;
 pub use error::{AuthError, redact_path};
 pub use pem::Pem;
 pub use tls::{RelayTls, get_server_name, parse_certified_key};
@@ -53,6 +55,17 @@ fn compute_expiry(lifetime: Duration) -> Result<SystemTime, AuthError> {
         return Err(AuthError::LifetimeTooLong { lifetime: lifetime.into() });
     }
     Ok(SystemTime::now() + lifetime)
+}
+
+/// Returns the first 64 bits of the SHA-256 of `content`, in hexadecimal. It detects differences, and is no signature.
+pub fn compute_digest(content: impl AsRef<[u8]>) -> String {
+    format!("{:016x}", compute_hash(content))
+}
+
+/// Returns [`compute_digest`] as a number.
+pub fn compute_hash(content: impl AsRef<[u8]>) -> u64 {
+    let digest = ring::digest::digest(&ring::digest::SHA256, content.as_ref());
+    u64::from_be_bytes(*digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
 fn format_hex(bytes: &[u8]) -> String {

@@ -1,5 +1,6 @@
 //! TLS 1.3 configurations. None resumes a session, so every handshake checks current certificates.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -15,7 +16,7 @@ use rustls::{CertificateError, ClientConfig, ServerConfig};
 use trackmesh_engine::{CloseCode, CloseReason, RelayId};
 use trackmesh_transport::{RELAY_SERVER_NAME, build_client_config, create_crypto_provider, parse_ca_roots};
 
-use crate::{AuthError, PeerCertificate, Pem, find_chain_expiry, parse_relay_id};
+use crate::{AuthError, PeerCertificate, Pem, compute_digest, find_chain_expiry, parse_relay_id};
 
 /// A relay's TLS material, checked as its peers will check it.
 #[derive(Clone, Debug)]
@@ -140,6 +141,12 @@ impl RelayTls {
             let detail = format!("the CA of certificate {} is no longer trusted", peer.serial);
             CloseReason::new(CloseCode::Unauthenticated, detail)
         })
+    }
+
+    /// Returns a digest of the set of trusted CAs.
+    pub fn compute_ca_digest(&self) -> String {
+        let certificates: Vec<CertificateDer> = self.authorities.parse_sections("CERTIFICATE").unwrap_or_default();
+        compute_digest(String::from_iter(BTreeSet::from_iter(certificates.iter().map(compute_digest))))
     }
 
     /// Fails unless the certificate names exactly `expected_id`.

@@ -96,6 +96,7 @@ async fn serve_clients(args: GatewayArgs, worker_count: usize) -> Result<(), Cli
         }),
     };
     let gateway = Gateway::start(config).await.map_err(|error| match error {
+        GatewayError::Credentials(error) if error.is_transient() => error.into(),
         GatewayError::MissingCredentials(_) | GatewayError::Credentials(_) => CliError::usage(error),
         GatewayError::TcpListener(..) | GatewayError::QuicListener(..) => error.into(),
         GatewayError::Relay(error) => convert_error(error),

@@ -11,12 +11,16 @@ use crate::context::Context;
 
 const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Reloads at each SIGHUP, and returns the first other signal. Cancel safe.
+/// Reloads at each SIGHUP, applies each polled deny list, and returns the first other signal. Cancel safe.
 pub(crate) async fn reload_until_stop(context: &Context, signals: &mut Signals) -> Signal {
     loop {
-        match signals.receive_signal().await {
-            Signal::Reload => reload_credentials(context),
-            signal => return signal,
+        let policy = context.policy.borrow().clone();
+        tokio::select! {
+            signal = signals.receive_signal() => match signal {
+                Signal::Reload => reload_credentials(context),
+                signal => return signal,
+            },
+            policy = policy.wait_for_deny_list() => drop(context.policy.send_replace(policy)),
         }
     }
 }

@@ -47,7 +47,9 @@ pub struct Gateway {
 impl Gateway {
     pub async fn start(config: GatewayConfig) -> Result<Self, GatewayError> {
         config.check_addresses()?;
-        let policy = watch::Sender::new(AccessPolicy::load(&config.access)?);
+        let owner = format!("gateway-{}", config.listen).replace([':', '[', ']'], "_");
+        let policy = AccessPolicy::load_deny_list(&config.access, Some(&owner))?;
+        let policy = watch::Sender::new(policy.load_token_keys(&config.access)?);
         let certificate = Arc::new(Certificate::load(config.certificate.clone())?);
         let worker_count =
             config.worker_count.min(count_max_workers(config.descriptor_limit)).clamp(1, MAX_WORKERS);

@@ -67,7 +67,7 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
     let mut diallers = Diallers::default();
     let signal = loop {
         diallers.update_peers(&relay);
-        match signals.receive_signal().await {
+        match receive_signal(&relay, &mut signals).await {
             Signal::Reload => reload_config(&relay),
             signal => break signal,
         }
@@ -76,7 +76,7 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
     if signal == Signal::Drain {
         // A draining relay still serves clients, so it still applies revocations.
         let reload_until_stop = async {
-            while signals.receive_signal().await == Signal::Reload {
+            while receive_signal(&relay, &mut signals).await == Signal::Reload {
                 reload_config(&relay);
             }
         };
@@ -91,6 +91,17 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
     let _ = timeout(LINGER_TIMEOUT, relay.open_connections.closed()).await;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Applies each polled deny list until a signal arrives. Cancel safe.
+async fn receive_signal(relay: &Relay, signals: &mut Signals) -> Signal {
+    loop {
+        let config = relay.get_config();
+        tokio::select! {
+            signal = signals.receive_signal() => return signal,
+            config = config.wait_for_deny_list() => relay.set_config(config),
+        }
+    }
 }
 
 fn reload_config(relay: &Relay) {

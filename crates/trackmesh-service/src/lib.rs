@@ -19,7 +19,7 @@ pub use huge_pages::maintain_huge_pages;
 pub use log_queue::{LogWriter, flush_log, get_dropped_log_line_count, write_final_line};
 #[doc(hidden)]
 pub use rate_limit::RateLimiter;
-pub use redaction::redact_tokens;
+pub use redaction::{redact_tokens, redact_urls};
 pub use reload_status::{ReloadTarget, has_reload_failed, report_reload, set_reload_failed};
 pub use signals::{Signal, Signals};
 

@@ -1,4 +1,4 @@
-//! Removes tokens from text. A typing error can put one into any value that a message quotes.
+//! Removes credentials from text. A typing error can put one into any value that a message quotes.
 
 use std::borrow::Cow;
 
@@ -24,6 +24,15 @@ pub fn redact_tokens(text: &str) -> Cow<'_, str> {
         remainder = suffix;
     }
     if output.is_empty() { text.into() } else { (output + remainder).into() }
+}
+
+/// Cuts each line of `text` at the scheme of a URL that has user information or a query.
+pub fn redact_urls(text: &str) -> String {
+    let redact_line = |line: &str| match line.split_once(":/") {
+        Some((start, remainder)) if remainder.contains(['@', '?']) => format!("{start}://[redacted]"),
+        _ => line.into(),
+    };
+    Vec::from_iter(text.lines().map(redact_line)).join("\n")
 }
 
 #[cfg(test)]

@@ -1,12 +1,12 @@
 //! The token keys of each file, kept apart so that one invalid file does not block a change to another.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 
 use super::TokenVerifier;
 use super::public_key::PublicKey;
 use super::verifier::check_key_count;
-use crate::{AuthError, Pem};
+use crate::{AuthError, Pem, compute_digest};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct KeyFiles(Vec<(PathBuf, PublicKey)>);
@@ -39,6 +39,11 @@ impl KeyFiles {
             keys.extend(self.0.iter().filter(|(path, _)| !paths.contains(path)).cloned());
         }
         Self(keys)
+    }
+
+    pub fn compute_digest(&self) -> String {
+        let digests = BTreeSet::from_iter(self.0.iter().map(|(_, key)| key.digest));
+        compute_digest(Vec::from_iter(digests.into_iter().flatten()))
     }
 
     pub fn build_verifier(&self) -> TokenVerifier {

@@ -28,6 +28,6 @@ enum Command {
 pub fn run(args: Args) -> Result<(), CliError> {
     let Command::Check { file, mut flags } = args.command;
     flags.config = file.or(flags.config);
-    let config = Config::load(flags).map_err(CliError::usage)?;
-    writeln!(io::stdout(), "valid: {config}").map_err(CliError::from_stdout_error)
+    let summary = Config::check(flags).map_err(CliError::usage)?;
+    writeln!(io::stdout(), "valid: {summary}").map_err(CliError::from_stdout_error)
 }

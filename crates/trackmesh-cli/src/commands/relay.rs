@@ -19,10 +19,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<(), CliError> {
     Signals::defer_reload()?;
-    let config = Config::load(args.flags).map_err(|error| match error.downcast_ref() {
-        // A restart succeeds once the clock is corrected.
-        Some(AuthError::NotYetValid { .. }) => CliError::Failure(error),
-        _ => CliError::Usage(error),
+    let config = Config::load(args.flags).map_err(|error| match error.downcast_ref().is_some_and(AuthError::is_transient) {
+        true => CliError::Failure(error),
+        false => CliError::Usage(error),
     })?;
     Ok(run_relay(config)?)
 }

@@ -77,8 +77,12 @@ enum Command {
         audiences: Vec<String>,
 
         /// The relay's deny list
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE|URL")]
         deny_list: Option<PathBuf>,
+
+        /// PEM bundle of the CAs that may certify the server of --deny-list [default: the system's]
+        #[arg(long, value_name = "FILE")]
+        deny_list_ca: Option<PathBuf>,
 
         #[command(flatten)]
         credentials: CredentialArgs,
@@ -125,8 +129,8 @@ pub fn run(args: Args) -> Result<(), CliError> {
                 .with_context(|| format!("cannot write {path:?}"))
                 .map_err(CliError::Usage)
         }
-        Command::Check { key, audiences, deny_list, credentials } => {
-            let settings = AccessSettings { token_keys: vec![key], token_audiences: audiences, deny_list };
+        Command::Check { key, audiences, deny_list, deny_list_ca, credentials } => {
+            let settings = AccessSettings { token_keys: vec![key], token_audiences: audiences, deny_list, deny_list_ca, state_directory: None };
             let policy = AccessPolicy::load(&settings).map_err(CliError::usage)?;
             let token =
                 credentials.read_token().and_then(|token| token.context("pass --token-file or --token"));

@@ -8,11 +8,12 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use toml::de::DeTable;
-use trackmesh_auth::AccessSettings;
+use trackmesh_auth::{AccessSettings, is_url};
+use trackmesh_service::redact_urls;
 use trackmesh_proto::{Limits, RelayId, Timers};
 use trackmesh_transport::CongestionControl;
 
@@ -154,11 +155,15 @@ impl<'a> ConfigFile<'a> {
     /// Returns the settings, with relative paths joined to the file's directory.
     pub fn parse_settings(&self) -> anyhow::Result<Settings> {
         let mut settings: Settings =
-            toml::from_str(&self.text).with_context(|| self.path.display().to_string())?;
+            toml::from_str(&self.text)
+            .map_err(|error| anyhow!(redact_urls(&error.to_string())))
+            .with_context(|| self.path.display().to_string())?;
         let directory = self.path.parent().unwrap_or(Path::new(""));
         let Settings { tls, auth, .. } = &mut settings;
-        let optional_paths = [&mut tls.ca, &mut tls.cert, &mut tls.key, &mut auth.deny_list];
-        for path in optional_paths.into_iter().flatten().chain(&mut auth.token_keys) {
+        let deny_list = auth.deny_list.as_mut().filter(|location| !is_url(location));
+        let optional_paths =
+            [&mut tls.ca, &mut tls.cert, &mut tls.key, &mut auth.deny_list_ca, &mut auth.state_directory];
+        for path in optional_paths.into_iter().flatten().chain(deny_list).chain(&mut auth.token_keys) {
             *path = directory.join(&*path);
         }
         Ok(settings)
@@ -174,7 +179,7 @@ impl<'a> ConfigFile<'a> {
             Err(_) => value.get_ref().get(segment),
         })?;
         let line_index = self.text[..value.span().start].matches('\n').count();
-        let line = self.text.lines().nth(line_index)?.trim();
+        let line = redact_urls(self.text.lines().nth(line_index)?.trim());
         Some(format!("{}, line {} (`{line}`)", self.path.display(), line_index + 1))
     }
 }

@@ -85,7 +85,8 @@ impl Flags {
             id => id, listen => listen, admin => admin, admin_advertise => admin_advertise,
             transit_cost => transit_cost, threads => threads, min_threads => min_threads,
             congestion_control => congestion_control,
-            tls_ca => tls.ca, tls_cert => tls.cert, tls_key => tls.key, access.deny_list => auth.deny_list
+            tls_ca => tls.ca, tls_cert => tls.cert, tls_key => tls.key, access.deny_list => auth.deny_list,
+            access.deny_list_ca => auth.deny_list_ca, access.state_directory => auth.state_directory
         );
         if !self.access.token_keys.is_empty() {
             settings.auth.token_keys = self.access.token_keys;

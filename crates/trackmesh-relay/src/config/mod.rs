@@ -16,7 +16,7 @@ use file::{ConfigFile, Settings, TlsSettings};
 pub use flags::Flags;
 use rustc_hash::FxHashSet;
 use trackmesh_auth::{AccessPolicy, RelayTls};
-use trackmesh_proto::RelayConfig;
+use trackmesh_proto::{RelayConfig, RelayId};
 use trackmesh_service::{count_session_descriptors, raise_descriptor_limit};
 use trackmesh_transport::{CongestionControl, compute_default_cache_bytes};
 use values::ListenAddress;
@@ -26,6 +26,7 @@ const DEFAULT_PORT: u16 = 4443;
 const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Validated settings, with the certificates and keys loaded. `Display` gives a one-line summary.
+#[derive(Clone)]
 pub struct Config {
     flags: Flags,
     /// What a reload falls back to if the file is invalid.
@@ -91,11 +92,12 @@ struct Credentials {
 }
 
 impl Credentials {
-    fn load(settings: &Settings) -> Result<Self, SettingError> {
+    fn load(settings: &Settings, is_check: bool) -> Result<Self, SettingError> {
         let tls = load_tls(&settings.tls)?;
-        let deny_list =
-            settings.auth.read_deny_list().map_err(|error| SettingError::new("auth.deny_list", error))?;
-        let access = AccessPolicy::load_token_keys(&settings.auth, deny_list)
+        let id = settings.id.as_ref().or(tls.as_ref().map(|tls| &tls.id));
+        let access = AccessPolicy::load_deny_list(&settings.auth, id.filter(|_| !is_check).map(RelayId::as_str))
+            .map_err(|error| SettingError::new("auth.deny_list", error))?
+            .load_token_keys(&settings.auth)
             .map_err(|error| SettingError::new("auth.token_keys", error))?;
         Ok(Self { tls, access })
     }
@@ -105,8 +107,24 @@ impl Config {
     /// Reads the file that `flags` names, applies `flags`, and loads the credentials. An error about
     /// a value from the file names its line.
     pub fn load(flags: Flags) -> anyhow::Result<Self> {
+        Self::load_sources(flags, false)
+    }
+
+    /// Like [`Self::load`], but leaves the saved copy of a polled deny list alone. Returns the one-line summary.
+    pub fn check(flags: Flags) -> anyhow::Result<String> {
+        Ok(Self::load_sources(flags, true)?.to_string())
+    }
+
+    /// Returns this configuration with the next list from the deny list's URL. Cancel safe.
+    pub(crate) async fn wait_for_deny_list(&self) -> Self {
+        let access = self.access.wait_for_deny_list().await;
+        let denied_prefixes = access.deny_list.prefixes.clone().into();
+        Self { protocol: RelayConfig { denied_prefixes, ..self.protocol.clone() }, access, ..self.clone() }
+    }
+
+    fn load_sources(flags: Flags, is_check: bool) -> anyhow::Result<Self> {
         let sources = SettingSources::read(&flags)?;
-        Credentials::load(&sources.settings)
+        Credentials::load(&sources.settings, is_check)
             .and_then(|credentials| Self::from_settings(sources.settings.clone(), credentials, flags.clone()))
             .map_err(|error| sources.locate_error(error))
     }
