@@ -14,9 +14,10 @@ use serde::{Deserialize, Deserializer, Serialize};
 use trackmesh_proto::status::{LostOrigin, Metrics};
 use trackmesh_proto::{CacheShortfall, Path, Prefix, RelayCore, SessionListing, TrackScan};
 
+use crate::configuration::ConfigurationStatus;
 use crate::links::{LinkMonitor, LinkStatus};
 use crate::slices::process_slices;
-use crate::{Relay, joins, listing, metrics, page, trace};
+use crate::{GatewayLink, Relay, joins, listing, metrics, page, targets, trace};
 
 /// The number of tracks or listing entries in an answer, unless the request sets `limit`.
 const DEFAULT_LIMIT: usize = 1_000;
@@ -33,6 +34,12 @@ pub struct RelayStatus {
     pub incarnation: Option<String>,
     pub version: String,
     pub listen_address: String,
+    /// As reported to neighbours. Relays up to 0.5.0 omit it, and the next two fields.
+    #[serde(default)]
+    pub admin_address: String,
+    pub configuration: Option<ConfigurationStatus>,
+    #[serde(default)]
+    pub gateways: Vec<GatewayLink>,
     pub is_ready: bool,
     /// `None` while the relay is ready.
     pub unready_reason: Option<String>,
@@ -45,6 +52,30 @@ pub struct RelayStatus {
     pub warnings: Vec<String>,
     pub counters: BTreeMap<String, u64>,
     pub gauges: BTreeMap<String, u64>,
+}
+
+/// The body of `GET /v1/relay?include=...`, which saves a crawl a second request. It has no counters or gauges.
+#[derive(Deserialize, Serialize)]
+pub(crate) struct RelayReport<T> {
+    #[serde(flatten)]
+    pub status: RelayStatus,
+    /// Relays up to 0.5.0 omit it.
+    pub included: Option<Vec<T>>,
+}
+
+#[derive(Deserialize)]
+struct RelayQuery {
+    include: Option<Inclusion>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Inclusion {
+    /// The sessions with relays.
+    Sessions,
+    Links,
+    /// The links, without a scan for their current content.
+    Peers,
 }
 
 /// The body of `GET /v1/last-record`.
@@ -118,6 +149,7 @@ pub(crate) fn build_router() -> Router<Arc<dyn Relay>> {
         .route("/v1/relay", get(get_relay))
         .route("/v1/sessions", get(list_sessions))
         .route("/v1/links", get(list_links))
+        .route("/v1/targets", get(targets::list_targets).layer(Extension(targets::TargetCache::default())))
         .route("/v1/trace", get(trace::get_trace))
         .route("/v1/joins", get(joins::list_joins))
         .route("/v1/last-record", get(get_last_record))
@@ -133,7 +165,7 @@ pub(crate) async fn get_readiness(State(relay): RelayState) -> (StatusCode, Stri
     }
 }
 
-fn check_readiness(relay: &dyn Relay) -> Result<(), &'static str> {
+pub(crate) fn check_readiness(relay: &dyn Relay) -> Result<(), &'static str> {
     if relay.get_tls().is_some_and(|tls| tls.expires_at <= SystemTime::now()) {
         return Err("the certificate has expired");
     }
@@ -148,17 +180,24 @@ pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
         |map: &BTreeMap<&str, u64>| map.iter().map(|(&key, &value)| (key.into(), value)).collect();
     let expiry = relay.get_tls().and_then(|tls| tls.expires_at.duration_since(UNIX_EPOCH).ok());
     let congestion_control = relay.get_congestion_control();
+    let configuration = relay.describe_configuration();
+    let mut warnings = list_warnings(relay, &metrics, congestion_control.as_deref());
+    warnings
+        .extend(configuration.deny_list.error.iter().map(|error| format!("the deny list is stale: {error}")));
     let status = RelayStatus {
         id: relay.get_id().to_string(),
         incarnation: Some(incarnation.to_string()),
         version: env!("CARGO_PKG_VERSION").into(),
         listen_address: relay.get_listen_address().to_string(),
+        admin_address: relay.get_admin_address(),
+        configuration: Some(configuration),
+        gateways: relay.get_gateways().list_gateways(),
         is_ready: readiness.is_ok(),
         unready_reason: readiness.err().map(Into::into),
         // The monotonic clock's zero is its first reading, when the relay starts.
         uptime_ms: now.as_micros() / 1_000,
         certificate_expiry: expiry.map(|time| time.as_secs()),
-        warnings: list_warnings(relay, &metrics, congestion_control.as_deref()),
+        warnings,
         congestion_control,
         counters: copy_entries(&metrics.counters),
         gauges: copy_entries(&metrics.gauges),
@@ -191,19 +230,44 @@ fn list_warnings(relay: &dyn Relay, metrics: &Metrics, congestion_control: Optio
     warnings
 }
 
-async fn get_relay(State(relay): RelayState) -> Json<RelayStatus> {
-    Json(read_status(&*relay).0)
+async fn get_relay(
+    State(relay): RelayState,
+    Extension(monitor): Extension<Arc<LinkMonitor>>,
+    Query(query): Query<RelayQuery>,
+) -> Response {
+    let mut status = read_status(&*relay).0;
+    let Some(inclusion) = query.include else { return Json(status).into_response() };
+    (status.counters, status.gauges) = Default::default();
+    let links = match inclusion {
+        Inclusion::Sessions => {
+            let encode_report = |listing: SessionListing| {
+                Json(RelayReport { status, included: Some(listing.into_sessions()) }).into_response()
+            };
+            return encode_sessions(&*relay, SessionListing::without_clients(), encode_report).await;
+        }
+        Inclusion::Links => monitor.list_links(SCAN_TIMEOUT).await,
+        Inclusion::Peers => monitor.read_links(),
+    };
+    Json(RelayReport { status, included: Some(links) }).into_response()
+}
+
+async fn encode_sessions(
+    relay: &dyn Relay,
+    mut listing: SessionListing,
+    encode: impl FnOnce(SessionListing) -> Response + Send + 'static,
+) -> Response {
+    let slice_count = relay.read_in_slices(|core, now| core.advance_session_listing(now, &mut listing)).await;
+    process_slices(slice_count, move || encode(listing)).await
 }
 
 async fn list_sessions(State(relay): RelayState, Query(query): Query<SessionQuery>) -> Response {
-    let mut listing =
+    let listing =
         if query.relays_only { SessionListing::without_clients() } else { SessionListing::default() };
-    let slice_count = relay.read_in_slices(|core, now| core.advance_session_listing(now, &mut listing)).await;
-    let encode_sessions = move || {
+    let encode_listing = move |mut listing: SessionListing| {
         query.path.inspect(|path| listing.retain_covering(path));
         Json(listing.into_sessions()).into_response()
     };
-    process_slices(slice_count, encode_sessions).await
+    encode_sessions(&*relay, listing, encode_listing).await
 }
 
 async fn list_links(Extension(monitor): Extension<Arc<LinkMonitor>>) -> Json<Vec<LinkStatus>> {

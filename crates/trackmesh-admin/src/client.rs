@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::BoxError;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty, Limited};
-use hyper::{Request, header};
+use hyper::{HeaderMap, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -19,7 +19,9 @@ use trackmesh_proto::status::{OriginStatus, SessionStatus, TrackStatus};
 use trackmesh_proto::{Path, Prefix};
 use trackmesh_transport::{AddressError, dial_plaintext, dial_tls, dial_tls_host, validate_address};
 
+use crate::Relay;
 use crate::api::{LastRecord, MAX_LIMIT, RelayStatus};
+use crate::authentication::parse_token;
 use crate::gateway::{GatewayStatus, ViewerSession};
 use crate::http::is_loopback_authority;
 use crate::links::LinkStatus;
@@ -48,6 +50,14 @@ impl AdminAddress {
     pub(crate) fn new(address: SocketAddr, is_tls: bool) -> Self {
         Self { authority: address.to_string(), is_tls, is_gateway: false }
     }
+
+    pub(crate) fn get_authority(&self) -> &str {
+        &self.authority
+    }
+
+    pub(crate) fn get_scheme(&self) -> &'static str {
+        if self.is_tls { "https" } else { "http" }
+    }
 }
 
 impl FromStr for AdminAddress {
@@ -73,7 +83,7 @@ impl From<SocketAddr> for AdminAddress {
 
 impl fmt::Display for AdminAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}://{}", if self.is_tls { "https" } else { "http" }, self.authority)
+        write!(formatter, "{}://{}", self.get_scheme(), self.authority)
     }
 }
 
@@ -86,6 +96,10 @@ pub struct AdminError {
 }
 
 impl AdminError {
+    pub(crate) fn new(address: &str, cause: impl Into<BoxError>) -> Self {
+        Self { url: format!("{address:?}"), cause: cause.into() }
+    }
+
     /// Returns whether a server has answered, but not as the expected kind: it lacks the endpoint, or has another name.
     pub fn is_other_server(&self) -> bool {
         let cause = self.cause.to_string();
@@ -101,6 +115,11 @@ pub struct AdminClient {
 }
 
 impl AdminClient {
+    /// Returns a client with the token of a request to `relay`, so that it reads nothing that the caller could not.
+    pub(crate) fn from_request(relay: &dyn Relay, headers: &HeaderMap) -> Self {
+        Self { tls: relay.get_tls().map(|tls| tls.client_config.into()), token: parse_token(headers) }
+    }
+
     pub async fn get_relay(&self, address: &AdminAddress) -> Result<RelayStatus, AdminError> {
         self.get_json(address, "/v1/relay").await
     }
@@ -123,14 +142,8 @@ impl AdminClient {
 
     /// Parses the `admin_address` that `peer` reported, if that relay answers there.
     pub async fn locate_peer(&self, peer: &str, admin_address: &str) -> Result<AdminAddress, AdminError> {
-        let build_error = |cause| AdminError { url: format!("{admin_address:?}"), cause };
-        let address = admin_address.parse().map_err(|error: AddressError| build_error(error.into()))?;
-        let id = self.get_relay(&address).await?.id;
-        if id != peer {
-            let cause = format!("relay {id:?} answers there; set `admin_advertise` on {peer}");
-            return Err(build_error(cause.into()));
-        }
-        Ok(address)
+        let address = parse_reported_address(admin_address)?;
+        check_peer_id(peer, admin_address, &self.get_relay(&address).await?.id).map(|()| address)
     }
 
     pub async fn list_sessions(&self, address: &AdminAddress) -> Result<Vec<SessionStatus>, AdminError> {
@@ -259,6 +272,21 @@ impl AdminClient {
         };
         exchange_messages(stream, request.body(Empty::new())?).await
     }
+}
+
+pub(crate) fn parse_reported_address(admin_address: &str) -> Result<AdminAddress, AdminError> {
+    admin_address.parse().map_err(|error: AddressError| AdminError::new(admin_address, error))
+}
+
+/// Fails unless `id`, which has answered at the `admin_address` of `peer`, is that peer.
+pub(crate) fn check_peer_id(peer: &str, admin_address: &str, id: &str) -> Result<(), AdminError> {
+    if id == peer {
+        return Ok(());
+    }
+    Err(AdminError::new(
+        admin_address,
+        format!("relay {id:?} answers there; set `admin_advertise` on {peer}"),
+    ))
 }
 
 async fn exchange_messages(

@@ -2,10 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::configuration::ConfigurationStatus;
+
 /// `GET /v1/gateway`.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct GatewayStatus {
     pub listen_address: String,
+    #[serde(default)]
+    pub version: String,
+    pub configuration: Option<ConfigurationStatus>,
     /// `None` while `/readyz` succeeds.
     pub unready_reason: Option<String>,
     pub uptime_ms: u64,

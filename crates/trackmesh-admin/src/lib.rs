@@ -6,8 +6,11 @@
 pub mod api;
 mod authentication;
 pub mod client;
+pub mod configuration;
 mod crawl;
+pub mod drift;
 pub mod gateway;
+mod gateway_registry;
 pub mod http;
 pub mod joins;
 pub mod links;
@@ -16,6 +19,7 @@ pub mod metrics;
 pub mod page;
 mod preference;
 mod slices;
+mod targets;
 pub mod top;
 pub mod trace;
 pub mod verify;
@@ -31,6 +35,8 @@ use trackmesh_auth::{RelayTls, TokenVerifier};
 use trackmesh_proto::{RelayCore, RelayId, Timestamp};
 
 use crate::client::AdminAddress;
+use crate::configuration::ConfigurationStatus;
+pub use crate::gateway_registry::{GatewayLink, GatewayRegistry};
 use crate::links::{LinkMonitor, Outages};
 
 /// What the admin server needs from a running relay. Each call returns the current value, so a
@@ -39,6 +45,9 @@ pub trait Relay: Send + Sync + 'static {
     fn get_id(&self) -> RelayId;
     /// Returns the bound address on which the relay accepts relays and clients.
     fn get_listen_address(&self) -> SocketAddr;
+    /// Returns the admin address that the relay reports to its neighbours.
+    fn get_admin_address(&self) -> String;
+    fn describe_configuration(&self) -> ConfigurationStatus;
     fn get_tls(&self) -> Option<RelayTls>;
     fn get_token_verifier(&self) -> Option<Arc<TokenVerifier>>;
     /// Returns the TCP congestion control algorithm of new sessions, if it is known.
@@ -46,6 +55,7 @@ pub trait Relay: Send + Sync + 'static {
     /// Returns the addresses that the relay is configured to dial.
     fn list_peer_addresses(&self) -> Vec<String>;
     fn get_outages(&self) -> &Outages;
+    fn get_gateways(&self) -> &GatewayRegistry;
     /// Calls `inspect` once, with the state machine locked. `inspect` only copies.
     fn inspect_core(&self, inspect: &mut dyn FnMut(&RelayCore, Timestamp));
     /// Returns the metrics of the state machine and of its threads.

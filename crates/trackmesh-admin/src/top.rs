@@ -1,7 +1,7 @@
 //! Crawls a running mesh, and ranks its links by bit rate and by lag.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
@@ -17,7 +17,7 @@ pub struct Ranking {
     pub fullest: Vec<MeshLink>,
     /// Silent links, then the longest lags. It omits links without lag.
     pub slowest: Vec<MeshLink>,
-    /// Every link that is down.
+    /// Every link that is down, unless its peer was drained or has linked with other relays.
     pub down: Vec<MeshLink>,
     /// The error for each relay id or address that could not be read.
     pub unreachable: BTreeMap<String, String>,
@@ -34,17 +34,21 @@ pub struct MeshLink {
 /// Reads every relay that is connected to one of `addresses`, and keeps `link_count` links in each ranking.
 pub async fn rank_links(client: &AdminClient, addresses: &[AdminAddress], link_count: usize) -> Ranking {
     let Crawler { relays, unreachable, .. } = Crawler::discover_relays(client, addresses).await;
-    let relay_count = relays.len();
-    let (down, mut open): (Vec<_>, Vec<_>) = relays
+    let ids = BTreeSet::from_iter(relays.keys().cloned());
+    let (mut down, mut open): (Vec<_>, Vec<_>) = relays
         .into_iter()
         .flat_map(|(id, relay)| {
             relay.links.into_values().map(move |link| MeshLink { relay: id.clone(), link })
         })
         .partition(|entry| entry.link.state == LinkState::Down);
+    // If a link between two live relays should exist, the end that dials lists it.
+    down.retain(|MeshLink { link, .. }| {
+        !link.is_drained && (link.redial_address.is_some() || !ids.contains(&link.peer))
+    });
     open.sort_by_key(|entry| Reverse(entry.link.outbound.bits_per_second));
     let fullest = open.iter().take(link_count).cloned().collect();
     open.retain(|entry| entry.link.state == LinkState::Silent || entry.link.outbound.lag_ms > 0);
     open.sort_by_key(|entry| (entry.link.state != LinkState::Silent, Reverse(entry.link.outbound.lag_ms)));
     open.truncate(link_count);
-    Ranking { relay_count, fullest, slowest: open, down, unreachable }
+    Ranking { relay_count: ids.len(), fullest, slowest: open, down, unreachable }
 }

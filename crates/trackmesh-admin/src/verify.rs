@@ -1,4 +1,5 @@
-//! Crawls a running mesh, and checks that both ends of every link between relays agree (P3).
+//! Crawls a running mesh, and checks that both ends of every link between relays agree (P3), and that no
+//! host has drifted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,13 +9,15 @@ use tokio::time::{Instant, sleep};
 use trackmesh_proto::status::{DirectionStatus, SessionStatus};
 
 use crate::client::{AdminAddress, AdminClient};
-use crate::crawl::Crawler;
+use crate::crawl::{Crawler, format_gateway_name};
+use crate::drift::{DriftReport, Host};
 
 const REREAD_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Verification {
     pub relay_count: usize,
+    pub gateway_count: usize,
     /// The ids of the relays in each connected part. More than one part is a partition.
     pub parts: Vec<Vec<String>>,
     pub agreed_link_count: usize,
@@ -25,6 +28,8 @@ pub struct Verification {
     pub changing_links: Vec<Difference>,
     /// The error for each relay id or address that could not be read.
     pub unreachable: BTreeMap<String, String>,
+    #[serde(flatten)]
+    pub configurations: DriftReport,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -44,7 +49,18 @@ pub async fn verify_mesh(
     timeout: Duration,
 ) -> Verification {
     let mut crawler = Crawler::<SessionStatus>::discover_relays(client, addresses).await;
-    let mut result = Verification::default();
+    let gateways = crawler.read_gateways().await;
+    let gateways = Vec::from_iter(gateways.iter().filter_map(|(address, status)| {
+        let (name, status) = (format_gateway_name(address), status.as_ref()?);
+        Some(Host { name, version: &status.version, configuration: status.configuration.as_ref() })
+    }));
+    let mut result = Verification { gateway_count: gateways.len(), ..Verification::default() };
+    let relays = crawler.relays.iter().map(|(id, relay)| Host {
+        name: id.clone(),
+        version: &relay.status.version,
+        configuration: relay.status.configuration.as_ref(),
+    });
+    result.configurations = DriftReport::compare_hosts(&Vec::from_iter(relays.chain(gateways)));
     let mut checks: BTreeMap<Link, LinkCheck> =
         crawler.list_links().map(|link| (link, LinkCheck::new())).collect();
     let start = Instant::now();
@@ -60,8 +76,7 @@ pub async fn verify_mesh(
             break now;
         }
         sleep(REREAD_DELAY).await;
-        let ids = checks.keys().flatten();
-        crawler.read_links(ids.map(|id| (id.clone(), crawler.relays[id].address.clone())).collect()).await;
+        crawler.read_links(checks.keys().flatten().collect()).await;
     };
     for (link, check) in checks {
         let oldest = check.pending.into_iter().min_by_key(|direction| direction.changed_at);

@@ -145,7 +145,8 @@ impl RelayTls {
 
     /// Returns a digest of the set of trusted CAs.
     pub fn compute_ca_digest(&self) -> String {
-        let certificates: Vec<CertificateDer> = self.authorities.parse_sections("CERTIFICATE").unwrap_or_default();
+        let certificates: Vec<CertificateDer> =
+            self.authorities.parse_sections("CERTIFICATE").unwrap_or_default();
         compute_digest(String::from_iter(BTreeSet::from_iter(certificates.iter().map(compute_digest))))
     }
 

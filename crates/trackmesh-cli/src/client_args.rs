@@ -125,7 +125,7 @@ fn check_expiry(token: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn parse_address(text: &str) -> Result<String, AddressError> {
+pub fn parse_address(text: &str) -> Result<String, AddressError> {
     validate_address(text.trim()).map(|()| text.trim().to_owned())
 }
 

@@ -31,6 +31,16 @@ pub struct GatewayArgs {
     #[arg(long, env = "TRACKMESH_GATEWAY_ADMIN", value_name = "IP:PORT")]
     pub admin: Option<SocketAddr>,
 
+    /// Where `verify` and Prometheus reach --admin; its host must be a name in --listen-cert [default: the bound address]
+    #[arg(long, env = "TRACKMESH_GATEWAY_ADMIN_ADVERTISE", value_name = "HOST:PORT", requires = "admin")]
+    #[arg(value_parser = crate::client_args::parse_address)]
+    pub admin_advertise: Option<String>,
+
+    /// Name of the gateways that share these settings, which `verify` compares [default: gateway]
+    #[arg(long, env = "TRACKMESH_GATEWAY_GROUP", value_name = "NAME")]
+    #[arg(value_parser = trackmesh_admin::configuration::parse_group)]
+    pub group: Option<String>,
+
     /// Accept web pages only from this origin, such as https://watch.example.net; may be repeated
     #[arg(long, env = "TRACKMESH_GATEWAY_ALLOW_ORIGIN", value_name = "ORIGIN", value_delimiter = ',')]
     pub allow_origin: Vec<String>,

@@ -79,6 +79,8 @@ async fn serve_clients(args: GatewayArgs, worker_count: usize) -> Result<(), Cli
         certificate: Option::zip(args.listen_cert, args.listen_key)
             .map(|(certificate_chain, private_key)| CertificateFiles { certificate_chain, private_key }),
         admin: args.admin,
+        admin_advertise: args.admin_advertise,
+        group: args.group,
         access: args.access,
         allowed_origins: args.allow_origin,
         max_sessions: args.max_sessions,

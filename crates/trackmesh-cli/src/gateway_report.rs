@@ -2,6 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use trackmesh_admin::configuration::ConfigurationStatus;
 use trackmesh_admin::gateway::{GatewayStatus, ViewerSession, ViewerSubscription};
 
 use crate::error::CliError;
@@ -9,6 +10,24 @@ use crate::output::{escape_controls, format_optional, print_line, print_table};
 
 fn format_duration(milliseconds: u64) -> String {
     humantime::format_duration(Duration::from_secs(milliseconds / 1_000)).to_string()
+}
+
+/// Prints the line of `status` that relays and gateways have in common.
+pub fn print_configuration(
+    version: &str,
+    configuration: Option<&ConfigurationStatus>,
+) -> Result<(), CliError> {
+    let Some(configuration @ ConfigurationStatus { digest, deny_list, .. }) = configuration else {
+        return Ok(());
+    };
+    let list_version = deny_list.version.map(|version| format!(" (version {version})")).unwrap_or_default();
+    print_line("")?;
+    print_line(escape_controls(format!(
+        "version {version}, group {}, configuration {digest}, token keys {}, deny list {}{list_version}",
+        configuration.get_group(),
+        format_optional(configuration.token_key_digest.as_ref()),
+        deny_list.digest,
+    )))
 }
 
 pub fn print_gateway(gateway: GatewayStatus) -> Result<(), CliError> {
@@ -32,6 +51,12 @@ pub fn print_gateway(gateway: GatewayStatus) -> Result<(), CliError> {
     print_line(format_args!(
         "viewers: {viewers}, with room for {spare_viewers} more; encoders: {encoders}; workers busy: {percent:.0}%"
     ))?;
+    print_configuration(&gateway.version, gateway.configuration.as_ref())?;
+    if let Some(error) =
+        gateway.configuration.as_ref().and_then(|configuration| configuration.deny_list.error.clone())
+    {
+        print_line(format_args!("warning: the deny list is stale: {}", escape_controls(error)))?;
+    }
     if gateway.broadcasts.is_empty() {
         return Ok(());
     }

@@ -27,6 +27,8 @@ pub struct TokenIdentity {
     pub audiences: Option<Vec<String>>,
     /// The `exp` claim.
     pub expiry: Option<SystemTime>,
+    /// The `gateway` claim.
+    pub is_gateway: bool,
     /// The SHA-256 digest of the public key that verified the signature.
     pub key_digest: [u8; 32],
 }

@@ -136,6 +136,8 @@ pub struct ClientConfig {
     pub name: String,
     /// The credential that the relay checks; empty for none.
     pub token: String,
+    /// The address of a gateway's admin API, and otherwise empty.
+    pub admin_address: String,
     /// The lag at which the relay skips to the newest group (D11). `None` is just under retention.
     pub max_lag: Option<Duration>,
     /// How long before its coverage a subscriber's track starts (D10).
@@ -154,6 +156,7 @@ impl Default for ClientConfig {
         Self {
             name,
             token,
+            admin_address: String::new(),
             max_lag,
             rewind,
             source_priority: crate::DEFAULT_PRIORITY,

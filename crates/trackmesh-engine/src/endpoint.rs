@@ -123,6 +123,8 @@ pub enum SessionEvent {
         session: SessionId,
         peer: String,
         kind: PeerKind,
+        /// What the peer has named as its own; may be empty.
+        admin_address: String,
         token_identity: Option<Box<crate::TokenIdentity>>,
     },
     /// The relay has refused a renewed token, and the session continues with its earlier one. Only a client emits it.

@@ -143,6 +143,8 @@ async fn get_gateway(State(context): State<Arc<Context>>) -> Json<GatewayStatus>
     let (broadcasts, other_broadcast_viewers) = context.sessions.count_audiences();
     Json(GatewayStatus {
         listen_address: context.listen_address.to_string(),
+        version: env!("CARGO_PKG_VERSION").into(),
+        configuration: Some(context.config.build_status(&context.policy.borrow())),
         unready_reason: check_readiness(&context).err().map(Into::into),
         uptime_ms: get_uptime().as_millis() as u64,
         certificate_expiry: get_certificate_expiry(&context),
@@ -211,6 +213,7 @@ async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
     ];
     encode_response(move |writer| {
         writer.write_process_metrics(check_readiness(&context).is_ok(), uptime, expiry)?;
+        writer.write_configuration_metrics(&context.config.build_status(&context.policy.borrow()))?;
         if let Some(expiry) = context.get_token_expiry() {
             let name = "trackmesh_gateway_token_expiry_timestamp_seconds";
             writer.write_value(

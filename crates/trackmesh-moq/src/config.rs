@@ -4,7 +4,9 @@ use std::io;
 use std::net::SocketAddr;
 
 use trackmesh::{ClientOptions, PrefixSet};
-use trackmesh_auth::{AccessSettings, AuthError};
+use trackmesh_admin::configuration::ConfigurationStatus;
+use trackmesh_auth::{AccessPolicy, AccessSettings, AuthError};
+use trackmesh_transport::compute_default_cache_bytes;
 
 use crate::certificate::CertificateFiles;
 
@@ -14,6 +16,10 @@ pub struct GatewayConfig {
     pub listen: SocketAddr,
     /// The address of the admin API, if there is one.
     pub admin: Option<SocketAddr>,
+    /// What relays list in place of the bound `admin` address.
+    pub admin_advertise: Option<String>,
+    /// Names the gateways whose settings `verify` compares.
+    pub group: Option<String>,
     /// Without files, QUIC uses a generated certificate that clients pin, and TCP is plaintext.
     pub certificate: Option<CertificateFiles>,
     /// Checks the tokens of MoQ clients. Without a token key, they act with the gateway's own credentials.
@@ -66,6 +72,24 @@ pub enum GatewayError {
 }
 
 impl GatewayConfig {
+    /// Omits what names one host, its files or its relays.
+    pub(crate) fn build_status(&self, policy: &AccessPolicy) -> ConfigurationStatus {
+        let prefetch =
+            self.prefetch.as_ref().map(|config| (&config.track_names, config.max_bytes_per_second));
+        let cache_bytes =
+            Some(self.cache_bytes).filter(|bytes| *bytes != compute_default_cache_bytes() as u64);
+        let settings = [
+            ("allow_origin", Some(format!("{:?}", self.allowed_origins))),
+            ("prefix", Some(Vec::from_iter(self.prefixes.iter().map(|prefix| prefix.as_str())).join(", "))),
+            ("track", Some(format!("{:?}", self.extra_track_names))),
+            ("prefetch", prefetch.map(|(names, rate)| format!("{names:?} at {rate} B/s"))),
+            ("max_sessions", Some(self.max_sessions.to_string())),
+            ("cache_bytes", cache_bytes.map(|bytes| bytes.to_string())),
+        ];
+        let settings = settings.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));
+        ConfigurationStatus::new("gateway", self.group.clone(), settings.collect(), &self.access, policy)
+    }
+
     pub(crate) fn check_addresses(&self) -> Result<(), GatewayError> {
         let has_credentials = self.certificate.is_some() && !self.access.token_keys.is_empty();
         match self.admin.into_iter().chain([self.listen]).find(|address| !address.ip().is_loopback()) {

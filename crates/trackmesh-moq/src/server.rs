@@ -33,6 +33,8 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds the delivery of encoders' last frames at a stop without a drain, which delays a restart. It includes the
 /// 100 ms in which the workers close their connections.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(350);
+/// Bounds the wait for relays to answer the gateway's `CLOSE`, which is sent at once.
+const DEREGISTRATION_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A gateway that is listening and connected to its relay.
 pub struct Gateway {
@@ -45,7 +47,7 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub async fn start(config: GatewayConfig) -> Result<Self, GatewayError> {
+    pub async fn start(mut config: GatewayConfig) -> Result<Self, GatewayError> {
         config.check_addresses()?;
         let owner = format!("gateway-{}", config.listen).replace([':', '[', ']'], "_");
         let policy = AccessPolicy::load_deny_list(&config.access, Some(&owner))?;
@@ -57,6 +59,12 @@ impl Gateway {
             bind_listeners(config.listen, |address| bind_udp_sockets(address, worker_count)).await?;
         let convert_error = |error| GatewayError::QuicListener(address, error);
         let quic_config = quic::build_server_config(&certificate).map_err(convert_error)?;
+        let mut admin_listener = None;
+        if let Some(address) = config.admin {
+            let (address, _) = *admin_listener.insert(bind_tcp_listener(address).await?);
+            let bound_address = (!address.ip().is_unspecified()).then(|| address.to_string());
+            config.admin_advertise = config.admin_advertise.take().or(bound_address);
+        }
 
         let token = watch::Sender::new(config.client_options.token.clone());
         let memory = MemoryBudget::new(config.cache_bytes);
@@ -81,8 +89,7 @@ impl Gateway {
             listen_address: address,
         });
         let (mut services, mut admin) = (JoinSet::new(), None);
-        if let Some(address) = context.config.admin {
-            let (address, listener) = bind_tcp_listener(address).await?;
+        if let Some((address, listener)) = admin_listener {
             services.spawn(admin::serve_api(listener, context.clone()));
             admin = Some(display(address));
         }
@@ -143,6 +150,8 @@ impl Gateway {
             _ = join_all(self.workers.iter_mut().map(|worker| &mut worker.completion)) => {}
             () = wait_for_exit => {}
         }
+        self.egress.shutdown().await;
+        drop(timeout(DEREGISTRATION_TIMEOUT, context.egress.wait_for_deregistration()).await);
         tracing::info!("stopped");
         result.map(drop)
     }

@@ -16,5 +16,5 @@ pub use trackmesh_engine::{
     check_source_priority, dial, get_counted_work, join_timing, limits, status, wire,
 };
 pub use trackmesh_relay_core::{
-    EXPIRY_CHECK_INTERVAL, RelayCore, RelayWorker, TrackScan, TrackView, WorkerTurn,
+    EXPIRY_CHECK_INTERVAL, MIN_EDGE_TRANSIT_COST, RelayCore, RelayWorker, TrackScan, TrackView, WorkerTurn,
 };

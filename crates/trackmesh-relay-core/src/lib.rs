@@ -6,3 +6,4 @@ mod track_feed;
 pub use relay::{EXPIRY_CHECK_INTERVAL, RelayCore, RelayWorker, TrackScan, TrackView, WorkerTurn};
 use trackmesh_engine::*;
 use trackmesh_routing as routing;
+pub use trackmesh_routing::MIN_EDGE_TRANSIT_COST;

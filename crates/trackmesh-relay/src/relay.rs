@@ -9,6 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{mpsc, watch};
+use trackmesh_admin::GatewayRegistry;
+use trackmesh_admin::configuration::ConfigurationStatus;
 use trackmesh_admin::links::Outages;
 use trackmesh_auth::{RelayTls, TokenVerifier};
 use trackmesh_proto::status::Metrics;
@@ -31,6 +33,7 @@ pub(crate) struct Relay {
     /// Has one receiver for each session's connection, until that connection is closed.
     pub open_connections: watch::Sender<()>,
     pub outages: Outages,
+    pub gateways: GatewayRegistry,
     pub handshake_pool: HandshakePool,
     config: Arc<CurrentConfig>,
     pub bound_listen_address: SocketAddr,
@@ -62,6 +65,7 @@ impl Relay {
             neighbours,
             open_connections,
             outages: Outages::default(),
+            gateways: GatewayRegistry::default(),
             handshake_pool: HandshakePool::new(max_threads),
             config,
             bound_listen_address,
@@ -117,6 +121,14 @@ impl trackmesh_admin::Relay for Relay {
         self.bound_listen_address
     }
 
+    fn get_admin_address(&self) -> String {
+        build_protocol_config(&self.get_config(), self.bound_admin_address).admin_address
+    }
+
+    fn describe_configuration(&self) -> ConfigurationStatus {
+        self.get_config().build_status()
+    }
+
     fn get_tls(&self) -> Option<RelayTls> {
         self.get_config().tls.clone()
     }
@@ -135,6 +147,10 @@ impl trackmesh_admin::Relay for Relay {
 
     fn get_outages(&self) -> &Outages {
         &self.outages
+    }
+
+    fn get_gateways(&self) -> &GatewayRegistry {
+        &self.gateways
     }
 
     fn inspect_core(&self, inspect: &mut dyn FnMut(&RelayCore, Timestamp)) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::timeout;
+use trackmesh_admin::links::Loss;
 use trackmesh_proto::{CloseCode, CloseReason, Endpoint, PeerKind, SessionId, SessionOptions, TokenIdentity};
 use trackmesh_service::log_limited;
 
@@ -23,6 +24,8 @@ pub(crate) struct Session {
     identity: PeerIdentity,
     /// `None` until the session is established.
     peer_kind: Option<PeerKind>,
+    /// That of a relay or a gateway, and otherwise empty.
+    admin_address: String,
     connection_guard: watch::Receiver<()>,
 }
 
@@ -39,7 +42,15 @@ impl Session {
         let options = SessionOptions { credential: identity.credential.clone(), ..options };
         let connection_guard = relay.open_connections.subscribe();
         let open = relay.driver.open_session(connection, input, options).await;
-        Self { relay: relay.clone(), open, address, identity, peer_kind: None, connection_guard }
+        Self {
+            relay: relay.clone(),
+            open,
+            address,
+            identity,
+            peer_kind: None,
+            admin_address: String::new(),
+            connection_guard,
+        }
     }
 
     pub fn get_id(&self) -> SessionId {
@@ -57,14 +68,23 @@ impl Session {
             never = close_on_revocation(&self.relay, *id, &mut self.identity, certificate_proofs) => match never {},
             established = established => established,
         };
-        let Ok(EstablishedSession { peer, kind, token_identity }) = established else { return };
+        let Ok(EstablishedSession { peer, kind, token_identity, admin_address }) = established else {
+            return;
+        };
         self.peer_kind = Some(kind);
         let (session, address) = (self.open.id.0, &self.address);
+        // Operators send their admin token to a gateway's address, so not every client may name one.
+        if token_identity.as_ref().is_none_or(|identity| identity.is_gateway) {
+            self.admin_address = admin_address;
+        }
         if kind == PeerKind::Relay {
             let certificate_serial = self.identity.get_certificate_serial();
             log_limited!(info, 500, session, peer, address, certificate_serial, "link established");
             self.relay.neighbours.send_modify(|neighbours| _ = neighbours.insert(self.open.id, peer));
         } else {
+            if !self.admin_address.is_empty() {
+                self.relay.gateways.record_session(&self.admin_address);
+            }
             let TokenIdentity { id: token_id, subject, .. } = *token_identity.unwrap_or_default();
             tracing::debug!(session, peer, address, token_id, subject, %kind, "client connected");
         }
@@ -79,10 +99,15 @@ impl Session {
             closed = closed => closed.expect("the driver reports the close of every session"),
         };
         self.log_close(&closed);
-        let ClosedSession { peer, reason, final_output, .. } = closed;
+        let ClosedSession { peer, reason, is_remote, final_output, .. } = closed;
         self.relay.neighbours.send_if_modified(|neighbours| neighbours.remove(&self.open.id).is_some());
+        let is_intended = matches!(reason.code, CloseCode::Draining | CloseCode::Shutdown);
         if self.peer_kind == Some(PeerKind::Relay) {
-            self.relay.outages.record_loss(&peer, &reason);
+            let is_drained = is_remote && reason.code == CloseCode::Draining;
+            let loss = Loss { admin_address: self.admin_address, is_intended, is_drained };
+            self.relay.outages.record_loss(&peer, &reason, loss);
+        } else if !self.admin_address.is_empty() {
+            self.relay.gateways.record_close(&self.admin_address, is_intended);
         }
         // A stalled handshake must release its descriptor at once.
         let is_read_expected = !final_output.is_empty() && reason.code != CloseCode::HandshakeTimeout;

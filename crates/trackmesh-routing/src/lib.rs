@@ -33,6 +33,7 @@ mod work;
 
 pub use self::local_claims::compute_exact_claim;
 pub use self::neighbour::Peer;
+pub use self::transit::MIN_EDGE_TRANSIT_COST;
 pub use self::upstream::FORGET_DELAY;
 
 use std::collections::BTreeSet;
@@ -53,7 +54,7 @@ use self::neighbour::{Flag, Neighbour};
 use self::neighbour_table::{NeighbourIndex, NeighbourTable};
 use self::origin::{OriginIndex, OriginTable};
 use self::replication::ClaimPacer;
-use self::transit::{MIN_EDGE_TRANSIT_COST, Transit};
+use self::transit::Transit;
 use self::upstream::UpstreamState;
 use self::work::StaleOrigins;
 use crate::status::OriginStatus;

@@ -35,14 +35,27 @@ pub struct ClientOptions {
     /// Resource limits, such as the size of a publisher's cache. That defaults to a quarter of the
     /// memory that the process may use.
     pub limits: Limits,
+    /// Where a gateway serves its admin API. Relays list it if the token has the `gateway` claim.
+    #[doc(hidden)]
+    pub admin_address: String,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
         static CACHE_BYTES: LazyLock<usize> = LazyLock::new(trackmesh_transport::compute_default_cache_bytes);
-        let (name, token, tls, max_lag, source_priority, timers) = Default::default();
+        let (name, token, tls, max_lag, source_priority, timers, admin_address) = Default::default();
         let limits = Limits::default().with_cache_bytes(*CACHE_BYTES);
-        Self { name, token, tls, max_lag, rewind: Duration::ZERO, source_priority, timers, limits }
+        Self {
+            name,
+            token,
+            tls,
+            max_lag,
+            rewind: Duration::ZERO,
+            source_priority,
+            timers,
+            limits,
+            admin_address,
+        }
     }
 }
 
@@ -97,7 +110,8 @@ impl ClientOptions {
 
     /// Validates the options and returns the part that a state machine uses.
     pub(crate) fn build_config(&self) -> Result<ClientConfig, Error> {
-        let Self { name, token, max_lag, rewind, source_priority, timers, limits, tls: _ } = self.clone();
+        let Self { name, token, max_lag, rewind, source_priority, timers, limits, admin_address, tls: _ } =
+            self.clone();
         let token = token.unwrap_or_default();
         for (field, value, max_bytes) in [("name", &name, MAX_NAME_BYTES), ("token", &token, MAX_TOKEN_BYTES)]
         {
@@ -111,7 +125,17 @@ impl ClientOptions {
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         let clock_offset =
             unix_time.saturating_sub(Duration::from_micros(trackmesh_transport::read_clock().as_micros()));
-        Ok(ClientConfig { name, token, max_lag, rewind, source_priority, clock_offset, timers, limits })
+        Ok(ClientConfig {
+            name,
+            token,
+            admin_address,
+            max_lag,
+            rewind,
+            source_priority,
+            clock_offset,
+            timers,
+            limits,
+        })
     }
 }
 

@@ -32,7 +32,7 @@ pub struct Watcher {
     handle: WatcherHandle,
 }
 
-/// Changes the prefixes and the token of a [`Watcher`] from any task or thread. No method waits.
+/// Changes the prefixes and the token of a [`Watcher`] from any task or thread. Only `wait_for_close` waits.
 #[derive(Clone)]
 pub struct WatcherHandle {
     shared: Arc<Shared<EventQueue<WatcherCore>>>,
@@ -107,6 +107,11 @@ impl WatcherHandle {
     /// Requests [`ListingEvent::SourceChanged`]. Call it before [`set_interest`](Self::set_interest).
     pub fn enable_source_events(&self) {
         self.shared.update_source(|core, _| core.enable_source_events());
+    }
+
+    /// Waits until the watcher has been closed or dropped, and its sessions have ended.
+    pub async fn wait_for_close(&self) {
+        let _ = self.shared.wait_until(|_| None::<()>).await;
     }
 
     /// Replaces the token, on every session. A relay that refuses it gets the previous one.

@@ -10,7 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::monitor::LinkMonitor;
-pub use self::outages::Outages;
+pub(crate) use self::outages::{LOSS_LIFETIME, MAX_LOSSES};
+pub use self::outages::{Loss, Outages};
 
 /// A keyframe on a link that is not full waits for less. `deploy/alerts.yml` and the page use the same value.
 pub const LAGGING_THRESHOLD: Duration = Duration::from_millis(500);
@@ -29,6 +30,12 @@ pub struct LinkStatus {
     pub redial_address: Option<String>,
     /// As in the session; `None` while the link is down.
     pub admin_address: Option<String>,
+    /// While the link is down, that of its last session.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_admin_address: Option<String>,
+    /// Whether the link is down because the peer has shut down. Such a peer is listed only while it is dialled.
+    #[serde(default)]
+    pub is_drained: bool,
     pub inbound: LinkTraffic,
     pub outbound: LinkTraffic,
 }

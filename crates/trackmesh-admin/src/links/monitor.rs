@@ -53,12 +53,17 @@ impl LinkMonitor {
             self.scan_request.notify_one();
             let _ = timeout(scan_timeout, scans.changed()).await;
         }
+        self.read_links()
+    }
+
+    /// Like [`Self::list_links`], with the content of the previous scan.
+    pub fn read_links(&self) -> Vec<LinkStatus> {
         let (current, samples) = (self.relay.read_core(RelayCore::sample_links), self.samples.lock());
         let down_links =
             self.relay.get_outages().list_down_links(&self.relay.list_peer_addresses(), &current);
         let mut links = Vec::from_iter(current.into_iter().map(|sample| {
             let oldest = samples.front().and_then(|oldest| oldest.get(&sample.session));
-            build_status(sample, oldest.unwrap_or(&LinkSample::default()), &scans.borrow().summaries)
+            build_status(sample, oldest.unwrap_or(&LinkSample::default()), &self.last_scan.borrow().summaries)
         }));
         links.extend(down_links);
         links.sort_by(|left, right| (left.state, &left.peer).cmp(&(right.state, &right.peer)));

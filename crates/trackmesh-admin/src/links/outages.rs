@@ -10,15 +10,15 @@ use trackmesh_proto::status::LinkSample;
 use super::LinkStatus;
 
 /// How long a lost peer is listed if this relay does not dial it. It may have been retired.
-const LOSS_LIFETIME: Duration = Duration::from_secs(3600);
+pub(crate) const LOSS_LIFETIME: Duration = Duration::from_secs(3600);
 /// Bounds memory if peers keep changing their ids. The oldest loss is dropped first.
-const MAX_LOSSES: usize = 4096;
+pub(crate) const MAX_LOSSES: usize = 4096;
 
 /// The relay's driver reports each change of a link, and each failed dial.
 #[derive(Default)]
 pub struct Outages {
     /// By relay id.
-    losses: Mutex<HashMap<String, Failure>>,
+    losses: Mutex<HashMap<String, (Failure, Loss)>>,
     /// By configured address.
     dials: Mutex<HashMap<String, Dial>>,
 }
@@ -31,6 +31,15 @@ struct Dial {
     failure: Option<Failure>,
     /// The id of the session that awaits an answer. It becomes a link before the answer is recorded.
     session: Option<u64>,
+}
+
+/// How the last session with a relay has ended.
+pub struct Loss {
+    pub admin_address: String,
+    /// Whether either end has closed it on purpose.
+    pub is_intended: bool,
+    /// Whether the peer has shut down.
+    pub is_drained: bool,
 }
 
 struct Failure {
@@ -61,13 +70,13 @@ impl Outages {
     }
 
     /// Records that an established session with the relay `peer` has closed.
-    pub fn record_loss(&self, peer: &str, reason: impl Display) {
+    pub fn record_loss(&self, peer: &str, reason: impl Display, loss: Loss) {
         let mut losses = self.losses.lock();
         if losses.len() == MAX_LOSSES {
-            let oldest_time = losses.values().map(|loss| loss.since).min();
-            losses.retain(|_, loss| Some(loss.since) > oldest_time);
+            let oldest_time = losses.values().map(|(failure, _)| failure.since).min();
+            losses.retain(|_, (failure, _)| Some(failure.since) > oldest_time);
         }
-        losses.insert(peer.into(), Failure { since: Instant::now(), reason: reason.to_string() });
+        losses.insert(peer.into(), (Failure { since: Instant::now(), reason: reason.to_string() }, loss));
     }
 
     /// Lists the peers that have none of `open_links`. `peer_addresses` are the configured ones.
@@ -78,7 +87,9 @@ impl Outages {
     ) -> Vec<LinkStatus> {
         let (losses, mut dials) = (self.losses.lock(), self.dials.lock());
         dials.retain(|address, _| peer_addresses.contains(address));
-        let recent_losses = losses.iter().filter(|(_, loss)| loss.since.elapsed() < LOSS_LIFETIME);
+        let recent_losses = losses
+            .iter()
+            .filter(|(_, (failure, loss))| !loss.is_intended && failure.since.elapsed() < LOSS_LIFETIME);
         let mut peers = BTreeMap::from_iter(recent_losses.map(|(peer, _)| (peer, None)));
         let is_linked =
             |dial: &Dial| dial.session.is_some_and(|id| open_links.iter().any(|link| link.session == id));
@@ -92,13 +103,16 @@ impl Outages {
             peers.remove(&link.peer);
         }
         let build_status = |(peer, address): (&String, Option<&String>)| {
-            let failures = [losses.get(peer), address.and_then(|address| dials[address].failure.as_ref())];
+            let (failure, loss) = losses.get(peer).map(|(failure, loss)| (failure, loss)).unzip();
+            let failures = [failure, address.and_then(|address| dials[address].failure.as_ref())];
             let failures = failures.iter().flatten();
             Some(LinkStatus {
                 peer: peer.clone(),
                 duration_ms: failures.clone().next()?.since.elapsed().as_millis() as u64,
                 reason: Some(Vec::from_iter(failures.map(|failure| &*failure.reason)).join("; ")),
                 redial_address: address.cloned(),
+                last_admin_address: loss.map(|loss| loss.admin_address.clone()),
+                is_drained: loss.is_some_and(|loss| loss.is_drained),
                 ..LinkStatus::default()
             })
         };

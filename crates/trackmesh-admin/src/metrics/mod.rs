@@ -19,6 +19,7 @@ use prometheus_client::registry::Registry;
 use trackmesh_proto::status::{HISTOGRAM_BOUNDS_MICROS, Histogram};
 
 pub(crate) use self::relay::get_metrics;
+use crate::configuration::ConfigurationStatus;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -86,6 +87,41 @@ impl Writer<'_> {
         let rss_unit_bytes = if cfg!(target_os = "macos") { 1 } else { 1024 };
         let peak_rss = ConstGauge::new(usage.max_rss() as u64 * rss_unit_bytes);
         self.write_value("process_resident_memory_max_bytes", "Peak resident set size.", peak_rss)
+    }
+
+    /// Writes the digests, and the state of the deny list.
+    pub fn write_configuration_metrics(&mut self, configuration: &ConfigurationStatus) -> fmt::Result {
+        let ConfigurationStatus { digest, token_key_digest, deny_list, .. } = configuration;
+        let labels = [
+            ("configuration", &**digest),
+            ("token_keys", token_key_digest.as_deref().unwrap_or_default()),
+            ("deny_list", &deny_list.digest),
+        ];
+        self.write_family(
+            "trackmesh_digest_info",
+            "The digests of what is in force.",
+            [(labels, ConstGauge::new(1))],
+        )?;
+        let gauges = [
+            ("entries", "The entries in force.", Some(deny_list.entry_count as f64)),
+            ("version", "The `version` in force.", deny_list.version.map(|version| version as f64)),
+            (
+                "failed",
+                "1 while the list at the URL cannot be read, applied or saved.",
+                deny_list.url.as_ref().map(|_| f64::from(deny_list.error.is_some())),
+            ),
+            (
+                "age_seconds",
+                "Time since a poll has confirmed the list in force.",
+                deny_list.age_ms.map(|age| age as f64 / 1e3),
+            ),
+        ];
+        for (name, help, value) in gauges {
+            if let Some(value) = value {
+                self.write_value(&format!("trackmesh_deny_list_{name}"), help, ConstGauge::new(value))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn write_value(&mut self, name: &str, help: &str, metric: impl EncodeMetric) -> fmt::Result {

@@ -37,6 +37,7 @@ pub(crate) async fn get_metrics(
         )?;
         let uptime = Duration::from_millis(status.uptime_ms);
         writer.write_process_metrics(status.is_ready, uptime, status.certificate_expiry)?;
+        status.configuration.iter().try_for_each(|status| writer.write_configuration_metrics(status))?;
         write_link_metrics(&links, writer)?;
         write_protocol_metrics(&metrics, writer)
     })

@@ -6,7 +6,6 @@ use axum::{Extension, Json};
 
 use super::{DEFAULT_MAX_DELAY, Trace, trace_track};
 use crate::api::{PathQuery, RelayState};
-use crate::authentication::parse_token;
 use crate::client::{AdminAddress, AdminClient};
 
 /// Reads each relay with the caller's token, so it shows nothing that the caller could not read.
@@ -16,10 +15,7 @@ pub(crate) async fn get_trace(
     Query(PathQuery { path }): Query<PathQuery>,
     headers: HeaderMap,
 ) -> Result<Json<Trace>, (StatusCode, String)> {
-    let client = AdminClient {
-        tls: relay.get_tls().map(|tls| tls.client_config.into()),
-        token: parse_token(&headers),
-    };
+    let client = AdminClient::from_request(&*relay, &headers);
     let trace = trace_track(&client, &own_address, &path, DEFAULT_MAX_DELAY).await;
     trace.map(Json).map_err(|error| (StatusCode::BAD_GATEWAY, error.to_string()))
 }

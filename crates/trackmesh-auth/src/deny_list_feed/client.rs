@@ -74,7 +74,9 @@ impl HttpsClient {
                 }
                 (StatusCode::NOT_MODIFIED, _) if self.condition.is_some() => return Ok(None),
                 (status, Some(location)) if status.is_redirection() => {
-                    url = url.resolve_location(location).map_err(|error| format!("redirect refused: {error}"))?;
+                    url = url
+                        .resolve_location(location)
+                        .map_err(|error| format!("redirect refused: {error}"))?;
                 }
                 (status, _) => return Err(format!("the server answers {status}").into()),
             }
@@ -107,7 +109,9 @@ impl HttpsClient {
             tokio::spawn(connection);
             Ok(self.connection.insert((authority, sender)).1.send_request(request).await?)
         };
-        timeout(RESPONSE_TIMEOUT, exchange).await.map_err(|_| format!("no answer within {RESPONSE_TIMEOUT:?}"))?
+        timeout(RESPONSE_TIMEOUT, exchange)
+            .await
+            .map_err(|_| format!("no answer within {RESPONSE_TIMEOUT:?}"))?
     }
 }
 

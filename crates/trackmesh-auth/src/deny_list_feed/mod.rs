@@ -58,7 +58,8 @@ impl FeedSource {
             parse_ca_roots(pem.as_str().as_bytes()).map_err(|error| pem.build_error(error))?;
             Ok::<_, AuthError>(pem.as_str().into())
         });
-        let saved_copy = owner.map(|owner| SavedCopy::create(settings.state_directory.as_deref(), owner, &url));
+        let saved_copy =
+            owner.map(|owner| SavedCopy::create(settings.state_directory.as_deref(), owner, &url));
         Ok(Some(Self { ca_pem: ca_pem.transpose()?, saved_copy: saved_copy.transpose()?, url }))
     }
 
@@ -99,13 +100,20 @@ impl DenyListFeed {
         _ = first_poll.recv_timeout(if has_own_list { START_TIMEOUT } else { Duration::MAX });
         let FeedState { has_own_list, error, .. } = feed.state.borrow().clone();
         if !has_own_list {
-            return Err(AuthError::DenyListUnavailable { url: feed.get_url(), cause: error.unwrap_or_default() });
+            return Err(AuthError::DenyListUnavailable {
+                url: feed.get_url(),
+                cause: error.unwrap_or_default(),
+            });
         }
         Ok(feed)
     }
 
     /// Takes over from `previous`, or from a file, without waiting. `list` stays in force until a poll succeeds.
-    pub fn take_over(source: FeedSource, list: Arc<DenyList>, previous: Option<&Self>) -> Result<Self, AuthError> {
+    pub fn take_over(
+        source: FeedSource,
+        list: Arc<DenyList>,
+        previous: Option<&Self>,
+    ) -> Result<Self, AuthError> {
         let same_list = previous.filter(|previous| previous.get_url() == source.url.to_string());
         let (list, has_own_list) = same_list.map_or((list, false), |previous| {
             let state = previous.state.borrow();
@@ -191,7 +199,8 @@ impl Poller {
             Ok(None) => self.list_error.clone(),
             Err(error) => Some(error),
         };
-        let FeedState { list, has_own_list, error: previous_error, confirmed_at } = self.state.borrow().clone();
+        let FeedState { list, has_own_list, error: previous_error, confirmed_at } =
+            self.state.borrow().clone();
         let confirmed_at = if list_error.is_none() { start } else { confirmed_at };
         let copy = self.source.saved_copy.as_ref().filter(|_| has_own_list && !self.is_saved);
         let save_error = copy.and_then(|copy| copy.write_list(&list).err()).map(|error| error.to_string());
@@ -218,7 +227,8 @@ impl Poller {
         }
         let FeedState { list: current, has_own_list, .. } = self.state.borrow().clone();
         let Update { list, error } = compute_update(has_own_list.then_some(&current), body);
-        let is_change = |list: &DenyList| (list.get_digest(), list.version) != (current.get_digest(), current.version);
+        let is_change =
+            |list: &DenyList| (list.get_digest(), list.version) != (current.get_digest(), current.version);
         if let Some(list) = list.filter(|list| is_change(list) || !has_own_list) {
             let (entries, version, digest) = (list.count_entries(), list.version, list.get_digest());
             tracing::info!(entries, version, digest, "deny list updated");

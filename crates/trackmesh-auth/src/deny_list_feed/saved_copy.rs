@@ -12,18 +12,24 @@ use crate::{AuthError, DenyList, compute_digest};
 pub(super) struct SavedCopy(PathBuf);
 
 impl SavedCopy {
-    /// Each `owner` has its own file for each URL, so that processes can share `directory`. Fails unless that is writable.
+    /// Each `owner` has its own file for each URL, so that processes can share `directory`. Fails if that is not
+    /// writable, unless an earlier process has saved a list.
     pub fn create(directory: Option<&Path>, owner: &str, url: &HttpsUrl) -> Result<Self, AuthError> {
         let directory = directory.map(Into::into).or_else(find_default_directory);
         let name = format!("deny-list-{owner}-{}.toml", compute_digest(url.to_string()));
         let copy = Self(directory.ok_or(AuthError::NoStateDirectory)?.join(name));
+        if copy.0.exists() {
+            return Ok(copy);
+        }
         let result = copy.create_temporary_file().and_then(|(path, _)| fs::remove_file(path));
         result.map_err(|cause| copy.build_error(cause)).map(|()| copy)
     }
 
     pub fn read_list(&self) -> Option<DenyList> {
         let result = self.0.exists().then(|| DenyList::read_file(&self.0))?;
-        result.inspect_err(|error| tracing::warn!(error = error.to_string(), "ignoring the saved deny list")).ok()
+        result
+            .inspect_err(|error| tracing::warn!(error = error.to_string(), "ignoring the saved deny list"))
+            .ok()
     }
 
     /// Replaces the file atomically and durably.
@@ -58,7 +64,8 @@ impl SavedCopy {
 
 /// systemd sets the first variable for a unit with `StateDirectory=`.
 fn find_default_directory() -> Option<PathBuf> {
-    let read_variable = |name| std::env::split_paths(&std::env::var_os(name)?).find(|path| path.is_absolute());
+    let read_variable =
+        |name| std::env::split_paths(&std::env::var_os(name)?).find(|path| path.is_absolute());
     read_variable("STATE_DIRECTORY")
         .or_else(|| Some(read_variable("XDG_STATE_HOME")?.join("trackmesh")))
         .or_else(|| Some(read_variable("HOME")?.join(".local/state/trackmesh")))

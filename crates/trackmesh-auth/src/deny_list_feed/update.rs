@@ -45,7 +45,9 @@ pub(super) fn compute_update(current: Option<&DenyList>, body: &[u8]) -> Update 
     list.add_entries([current.clone()]);
     list.version = current.version;
     if list.format_toml().len() as u64 > MAX_FILE_BYTES {
-        return refuse_list(format!("with the entries that it lacks, the list exceeds {MAX_FILE_BYTES} bytes"));
+        return refuse_list(format!(
+            "with the entries that it lacks, the list exceeds {MAX_FILE_BYTES} bytes"
+        ));
     }
     let next_version = current.version.unwrap_or(0).saturating_add(1);
     let error = format!(
@@ -59,7 +61,9 @@ pub(super) fn compute_update(current: Option<&DenyList>, body: &[u8]) -> Update 
 fn ends_with_version(text: &str) -> bool {
     let mut lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
     let last_line = lines.rfind(|line| !line.is_empty() && !line.starts_with('#'));
-    let key = last_line.and_then(|line| line.split_once('=')).map(|(key, _)| key.trim_matches([' ', '\t', '"', '\'']));
+    let key = last_line
+        .and_then(|line| line.split_once('='))
+        .map(|(key, _)| key.trim_matches([' ', '\t', '"', '\'']));
     key == Some("version")
 }
 

@@ -56,8 +56,10 @@ impl FromStr for HttpsUrl {
         if uri.scheme_str() != Some("https") {
             return Err("the URL's scheme must be `https`");
         }
-        let authority = uri.authority().filter(|authority| !authority.host().is_empty()).ok_or(SYNTAX_ERROR)?;
-        let (user_info, host_and_port) = authority.as_str().rsplit_once('@').unwrap_or(("", authority.as_str()));
+        let authority =
+            uri.authority().filter(|authority| !authority.host().is_empty()).ok_or(SYNTAX_ERROR)?;
+        let (user_info, host_and_port) =
+            authority.as_str().rsplit_once('@').unwrap_or(("", authority.as_str()));
         let port = if host_and_port == authority.host() { Some(443) } else { authority.port_u16() };
         let authorization = (!user_info.is_empty()).then(|| {
             let separator = (!user_info.contains(':')).then_some(b':');

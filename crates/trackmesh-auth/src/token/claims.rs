@@ -29,6 +29,7 @@ impl Claims {
             ("publish", json!(list_prefixes(&permissions.publish))),
             ("subscribe", json!(list_prefixes(&permissions.subscribe))),
             ("max_source_priority", json!(labels.max_source_priority)),
+            ("gateway", json!(labels.is_gateway.then_some(true))),
             ("admin", json!(permissions.is_admin.then_some(true))),
         ];
         let present_claims = claims.into_iter().filter(|(_, value)| !value.is_null());
@@ -81,6 +82,7 @@ impl Claims {
             subject: self.parse_claim("sub", "a string", to_text)?,
             audiences: self.parse_claim("aud", "a string or an array of strings", to_list)?,
             expiry: self.parse_time("exp")?.map(|time| UNIX_EPOCH + time),
+            is_gateway: self.parse_claim("gateway", "a boolean", Value::as_bool)?.unwrap_or(false),
             key_digest,
         })
     }

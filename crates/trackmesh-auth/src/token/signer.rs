@@ -27,6 +27,8 @@ pub struct TokenLabels {
     pub audience: Option<String>,
     /// The `max_source_priority` claim.
     pub max_source_priority: Option<u8>,
+    /// The `gateway` claim.
+    pub is_gateway: bool,
 }
 
 /// Issues tokens.

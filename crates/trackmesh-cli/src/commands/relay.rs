@@ -19,9 +19,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<(), CliError> {
     Signals::defer_reload()?;
-    let config = Config::load(args.flags).map_err(|error| match error.downcast_ref().is_some_and(AuthError::is_transient) {
-        true => CliError::Failure(error),
-        false => CliError::Usage(error),
+    let config = Config::load(args.flags).map_err(|error| {
+        match error.downcast_ref().is_some_and(AuthError::is_transient) {
+            true => CliError::Failure(error),
+            false => CliError::Usage(error),
+        }
     })?;
     Ok(run_relay(config)?)
 }

@@ -10,7 +10,7 @@ use trackmesh_proto::status::{DirectionStatus, SessionStatus};
 use crate::admin_args::AdminArgs;
 use crate::client_args::run_client;
 use crate::error::CliError;
-use crate::gateway_report::print_gateway;
+use crate::gateway_report::{print_configuration, print_gateway};
 use crate::link_format::{format_outage, format_traffic};
 use crate::output::{escape_controls, format_optional, print_json, print_line, print_table};
 
@@ -60,6 +60,7 @@ pub fn run(Args { admin }: Args) -> Result<(), CliError> {
         ];
         print_table(titles, sessions.into_iter().map(format_session))?;
         print_links(&links)?;
+        print_configuration(&relay.version, relay.configuration.as_ref())?;
         relay.warnings.iter().try_for_each(|warning| print_line(format_args!("\nwarning: {warning}")))
     })
 }

@@ -58,6 +58,10 @@ enum Command {
         #[arg(long, value_name = "0-255", allow_negative_numbers = true)]
         max_source_priority: Option<u8>,
 
+        /// Lets a gateway name its admin address to relays, for `verify` and /v1/targets
+        #[arg(long)]
+        gateway: bool,
+
         #[arg(long, default_value = "12h", value_name = "DURATION")]
         lifetime: humantime::Duration,
 
@@ -114,14 +118,24 @@ pub fn run(args: Args) -> Result<(), CliError> {
                 [("token.pub".into(), public_key), ("token.key".into(), private_key)],
             )
         }
-        Command::Issue { key, grant, id, subject, audience, max_source_priority, lifetime, output } => {
+        Command::Issue {
+            key,
+            grant,
+            id,
+            subject,
+            audience,
+            max_source_priority,
+            gateway,
+            lifetime,
+            output,
+        } => {
             let permissions = Permissions {
                 publish: grant.publish.into_iter().collect(),
                 subscribe: grant.subscribe.into_iter().collect(),
                 is_admin: grant.admin,
             };
             let signer = Pem::read_file(key).and_then(TokenSigner::from_pem).map_err(CliError::usage)?;
-            let labels = TokenLabels { id, subject, audience, max_source_priority };
+            let labels = TokenLabels { id, subject, audience, max_source_priority, is_gateway: gateway };
             let token =
                 signer.issue_labelled_token(&permissions, labels, *lifetime).map_err(CliError::usage)?;
             let Some(path) = output else { return print_line(token) };
@@ -130,7 +144,13 @@ pub fn run(args: Args) -> Result<(), CliError> {
                 .map_err(CliError::Usage)
         }
         Command::Check { key, audiences, deny_list, deny_list_ca, credentials } => {
-            let settings = AccessSettings { token_keys: vec![key], token_audiences: audiences, deny_list, deny_list_ca, state_directory: None };
+            let settings = AccessSettings {
+                token_keys: vec![key],
+                token_audiences: audiences,
+                deny_list,
+                deny_list_ca,
+                state_directory: None,
+            };
             let policy = AccessPolicy::load(&settings).map_err(CliError::usage)?;
             let token =
                 credentials.read_token().and_then(|token| token.context("pass --token-file or --token"));
@@ -144,6 +164,7 @@ pub fn run(args: Args) -> Result<(), CliError> {
                 "publish": list_prefixes(permissions.publish),
                 "subscribe": list_prefixes(permissions.subscribe),
                 "admin": permissions.is_admin,
+                "gateway": identity.is_gateway,
                 "max_source_priority": max_source_priority,
                 "remaining_seconds": lifetime.as_secs(),
             }))

@@ -7,6 +7,7 @@ mod continuous_tracks;
 mod delivery;
 mod edits;
 mod failover;
+mod fleet;
 #[cfg(feature = "gateway")]
 mod gateway;
 mod harness;

@@ -167,6 +167,7 @@ impl Client {
         Hello {
             max_lag: *max_lag,
             token: Token(token.into()),
+            admin_address: self.config.admin_address.clone(),
             accepts_token_refusal: true,
             ..Hello::new(self.kind, name)
         }

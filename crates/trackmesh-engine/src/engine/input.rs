@@ -348,13 +348,15 @@ impl<R: Role> Engine<R> {
         }
         self.role.accept_hello(&mut self.node, id, &hello)?;
         hello.token = Default::default();
-        if hello.kind != PeerKind::Relay {
-            hello.admin_address = String::new();
-        }
+        let admin_address = match hello.kind {
+            PeerKind::Relay => hello.admin_address.clone(),
+            _ => std::mem::take(&mut hello.admin_address),
+        };
         self.node.events.push_back(SessionEvent::Established {
             session: id,
             peer: hello.name.clone(),
             kind: hello.kind,
+            admin_address,
             token_identity: self.node.sessions[Slot::from(id)].token_identity.clone(),
         });
         self.node.context.deferred.open_session(id.into(), hello.kind == PeerKind::Relay);

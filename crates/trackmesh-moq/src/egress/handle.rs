@@ -59,6 +59,11 @@ pub(crate) struct EgressHandle {
 }
 
 impl EgressHandle {
+    /// Waits for the close of the sessions that name the gateway's admin address. Relays then stop listing it.
+    pub(crate) async fn wait_for_deregistration(&self) {
+        self.watcher.wait_for_close().await;
+    }
+
     /// Answers `request` from the gateway's own listing.
     pub(crate) fn request_listing(&self, request: ListingRequest) {
         // Sending fails only at shutdown.

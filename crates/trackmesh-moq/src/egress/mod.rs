@@ -117,7 +117,9 @@ impl Egress {
         token: watch::Receiver<Option<String>>,
     ) -> Result<(Self, EgressHandle), trackmesh::Error> {
         let subscriber = Subscriber::connect(&config.relays, config.client_options.clone()).await?;
-        let watcher = Watcher::connect(&config.relays, config.client_options.clone()).await?;
+        let mut watcher_options = config.client_options.clone();
+        watcher_options.admin_address = config.admin_advertise.clone().unwrap_or_default();
+        let watcher = Watcher::connect(&config.relays, watcher_options).await?;
         watcher.enable_source_events();
         watcher.set_granted_interest(config.prefixes.clone());
         let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);

@@ -1,6 +1,6 @@
 //! The TOML configuration file.
 
-use std::fmt::Display;
+use std::fmt::{self, Display};
 use std::fs::File;
 use std::io::{self, Read};
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -12,9 +12,10 @@ use anyhow::{Context, anyhow, ensure};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use toml::de::DeTable;
+use trackmesh_admin::configuration::parse_group;
 use trackmesh_auth::{AccessSettings, is_url};
-use trackmesh_service::redact_urls;
 use trackmesh_proto::{Limits, RelayId, Timers};
+use trackmesh_service::redact_urls;
 use trackmesh_transport::CongestionControl;
 
 use super::values::{ListenAddress, RemoteAddress};
@@ -34,6 +35,8 @@ pub(super) struct Settings {
     pub admin: Option<ListenAddress>,
     #[serde(deserialize_with = "parse_optional")]
     pub admin_advertise: Option<RemoteAddress>,
+    #[serde(deserialize_with = "parse_optional_group")]
+    pub group: Option<String>,
     pub transit_cost: Option<u32>,
     pub threads: Option<NonZeroUsize>,
     pub min_threads: Option<NonZeroUsize>,
@@ -63,6 +66,15 @@ pub(crate) struct PeerConfig {
     pub max_lag: Option<Duration>,
 }
 
+impl Display for PeerConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { address, cost, max_lag } = self;
+        formatter.write_str(&address.0)?;
+        cost.iter().try_for_each(|cost| write!(formatter, " cost={cost}"))?;
+        max_lag.iter().try_for_each(|max_lag| write!(formatter, " max_lag={max_lag:?}"))
+    }
+}
+
 #[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a `[tls]` table")]
 pub(super) struct TlsSettings {
@@ -72,9 +84,16 @@ pub(super) struct TlsSettings {
 }
 
 /// Defines `$function`, which parses a table into `$target`. An absent key has the default of `$target`.
+/// `$list_function` returns the name and the value of each key that differs from that.
 /// serde's `remote` attribute cannot construct a `#[non_exhaustive]` struct.
 macro_rules! define_table_parser {
-    (fn $function:ident -> $target:ty as $table:ident { $(#[$parser:meta] $field:ident: $type:ty,)* }) => {
+    (fn $function:ident, $list_function:ident -> $target:ty as $table:ident { $(#[$parser:meta] $field:ident: $type:ty,)* }) => {
+        pub(super) fn $list_function(target: &$target) -> impl Iterator<Item = (&'static str, String)> {
+            let defaults = <$target>::default();
+            let values = [$((stringify!($field), target.$field != defaults.$field, format!("{:?}", target.$field)),)*];
+            values.into_iter().filter_map(|(name, is_changed, value)| is_changed.then_some((name, value)))
+        }
+
         fn $function<'de, D: Deserializer<'de>>(deserializer: D) -> Result<$target, D::Error> {
             #[derive(Deserialize)]
             #[serde(default, deny_unknown_fields)]
@@ -95,7 +114,7 @@ macro_rules! define_table_parser {
     };
 }
 
-define_table_parser!(fn parse_timers -> Timers as TimerSettings {
+define_table_parser!(fn parse_timers, list_changed_timers -> Timers as TimerSettings {
     #[serde(with = "humantime_serde")]
     retention: Duration,
     #[serde(with = "humantime_serde")]
@@ -116,7 +135,7 @@ define_table_parser!(fn parse_timers -> Timers as TimerSettings {
     tombstone_duration: Duration,
 });
 
-define_table_parser!(fn parse_limits -> Limits as LimitSettings {
+define_table_parser!(fn parse_limits, list_changed_limits -> Limits as LimitSettings {
     #[serde(deserialize_with = "convert_from::<_, NonZeroUsize, _>")]
     max_sessions: usize,
     #[serde(deserialize_with = "convert_from::<_, NonZeroUsize, _>")]
@@ -154,8 +173,7 @@ impl<'a> ConfigFile<'a> {
 
     /// Returns the settings, with relative paths joined to the file's directory.
     pub fn parse_settings(&self) -> anyhow::Result<Settings> {
-        let mut settings: Settings =
-            toml::from_str(&self.text)
+        let mut settings: Settings = toml::from_str(&self.text)
             .map_err(|error| anyhow!(redact_urls(&error.to_string())))
             .with_context(|| self.path.display().to_string())?;
         let directory = self.path.parent().unwrap_or(Path::new(""));
@@ -194,6 +212,10 @@ where
     T: FromStr<Err: Display>,
 {
     parse_string(deserializer).map(Some)
+}
+
+fn parse_optional_group<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    parse_group(&String::deserialize(deserializer)?).map(Some).map_err(D::Error::custom)
 }
 
 fn convert_from<'de, D, Source, T>(deserializer: D) -> Result<T, D::Error>

@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use trackmesh_admin::configuration::parse_group;
 use trackmesh_auth::AccessSettings;
 use trackmesh_proto::RelayId;
 use trackmesh_transport::CongestionControl;
@@ -32,6 +33,10 @@ pub struct Flags {
     /// Admin address to report to neighbours, for `trace` and `verify` [default: the bound address]
     #[arg(long, env = "TRACKMESH_ADMIN_ADVERTISE", value_name = "ADDR")]
     admin_advertise: Option<RemoteAddress>,
+
+    /// Name of the relays that share these settings, which `verify` compares [default: hub or edge]
+    #[arg(long, env = "TRACKMESH_GROUP", value_name = "NAME", value_parser = parse_group)]
+    group: Option<String>,
 
     /// Relay to dial, as HOST:PORT; repeatable, and replaces the file's peers
     #[arg(long, env = "TRACKMESH_PEER", value_name = "ADDR", value_delimiter = ',')]
@@ -84,7 +89,7 @@ impl Flags {
         override_options!(
             id => id, listen => listen, admin => admin, admin_advertise => admin_advertise,
             transit_cost => transit_cost, threads => threads, min_threads => min_threads,
-            congestion_control => congestion_control,
+            congestion_control => congestion_control, group => group,
             tls_ca => tls.ca, tls_cert => tls.cert, tls_key => tls.key, access.deny_list => auth.deny_list,
             access.deny_list_ca => auth.deny_list_ca, access.state_directory => auth.state_directory
         );

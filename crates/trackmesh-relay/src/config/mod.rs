@@ -3,8 +3,10 @@
 mod file;
 mod flags;
 mod reload;
+mod summary;
 mod values;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
@@ -31,6 +33,8 @@ pub struct Config {
     flags: Flags,
     /// What a reload falls back to if the file is invalid.
     settings: Settings,
+    /// What `verify` compares.
+    shared_settings: BTreeMap<String, String>,
     /// `admin_address` is empty unless `admin_advertise` is set.
     pub(crate) protocol: RelayConfig,
     pub(crate) listen: SocketAddr,
@@ -95,10 +99,11 @@ impl Credentials {
     fn load(settings: &Settings, is_check: bool) -> Result<Self, SettingError> {
         let tls = load_tls(&settings.tls)?;
         let id = settings.id.as_ref().or(tls.as_ref().map(|tls| &tls.id));
-        let access = AccessPolicy::load_deny_list(&settings.auth, id.filter(|_| !is_check).map(RelayId::as_str))
-            .map_err(|error| SettingError::new("auth.deny_list", error))?
-            .load_token_keys(&settings.auth)
-            .map_err(|error| SettingError::new("auth.token_keys", error))?;
+        let access =
+            AccessPolicy::load_deny_list(&settings.auth, id.filter(|_| !is_check).map(RelayId::as_str))
+                .map_err(|error| SettingError::new("auth.deny_list", error))?
+                .load_token_keys(&settings.auth)
+                .map_err(|error| SettingError::new("auth.token_keys", error))?;
         Ok(Self { tls, access })
     }
 }
@@ -150,6 +155,7 @@ impl Config {
         let config = Self {
             flags,
             settings: settings.clone(),
+            shared_settings: summary::list_shared_settings(&settings),
             protocol: RelayConfig {
                 transit_cost: settings.transit_cost.unwrap_or_default(),
                 peer_count: settings.peers.len(),

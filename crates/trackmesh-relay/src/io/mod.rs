@@ -38,6 +38,7 @@ pub(crate) struct OpenSession {
 pub(crate) struct EstablishedSession {
     pub peer: String,
     pub kind: PeerKind,
+    pub admin_address: String,
     pub token_identity: Option<Box<TokenIdentity>>,
 }
 

@@ -249,7 +249,7 @@ impl RelayState {
     fn handle_session_event(&mut self, event: SessionEvent) {
         const SESSION_EXISTS: &str = "a session is removed at its `Closed`, which is its last event";
         match event {
-            SessionEvent::Established { session: id, peer, kind, token_identity } => {
+            SessionEvent::Established { session: id, peer, kind, token_identity, admin_address } => {
                 let session = self.sessions.get_mut(&id).expect(SESSION_EXISTS);
                 session.is_subscriber = kind == PeerKind::Subscriber;
                 self.subscriber_count += usize::from(session.is_subscriber);
@@ -257,7 +257,7 @@ impl RelayState {
                     self.shards[session.shard].handle.commands.push(Command::MarkAsLink(id));
                 }
                 if let Some(sender) = take(&mut session.established_sender) {
-                    _ = sender.send(EstablishedSession { peer, kind, token_identity });
+                    _ = sender.send(EstablishedSession { peer, kind, token_identity, admin_address });
                 }
             }
             SessionEvent::Closed {

@@ -10,6 +10,7 @@ mod continuity;
 mod diagnosis;
 mod encoder_sessions;
 mod fetches;
+mod fleet;
 mod flips;
 mod ingest;
 mod isolation;

@@ -4,6 +4,7 @@ mod client;
 mod client_pair;
 mod credentials;
 mod history;
+mod list_server;
 mod process;
 mod relay;
 
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 pub use client::{JsonPublisher, JsonSubscriber, spawn_synthetic_publisher};
 pub use client_pair::{Clients, TRACKS};
 pub use credentials::{ConfigDirectory, Issuer, TLS_SETTINGS};
+pub use list_server::ListServer;
 pub use process::{Output, Process, run_command};
 pub use relay::{Relay, ReservedAddress, reload_relay, start_chain, wait_for_agreement};
 

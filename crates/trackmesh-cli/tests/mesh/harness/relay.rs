@@ -1,8 +1,10 @@
 //! A relay process and its admin API.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use nix::sys::signal::Signal;
+use serde_json::Value;
 use socket2::{Domain, Socket, Type};
 use trackmesh_proto::status::{DirectionStatus, SessionStatus, TrackStatus};
 
@@ -109,6 +111,19 @@ impl Relay {
     /// Returns how many sessions have closed with `reason`.
     pub fn count_closes(&self, reason: &str) -> u64 {
         self.get_metric(&format!("session_closes_total{{reason={reason:?}}}"))
+    }
+
+    /// Returns the answer of `/v1/targets` once it has exactly `admin_addresses`.
+    #[track_caller]
+    pub fn wait_for_targets(&self, kind: &str, admin_addresses: &[&String]) -> Vec<Value> {
+        let expected = BTreeSet::from_iter(admin_addresses.iter().map(|address| address.as_str()));
+        wait_for_value(&format!("the {kind} targets are {expected:?}"), || {
+            let (_, body) = self.request_admin(&format!("/v1/targets?kind={kind}")).unwrap();
+            let groups: Vec<Value> = serde_json::from_str(&body).unwrap();
+            let addresses =
+                BTreeSet::from_iter(groups.iter().map(|group| group["targets"][0].as_str().unwrap()));
+            (addresses == expected).then(|| groups.clone())
+        })
     }
 
     pub fn find_session(&self, peer: &str) -> Option<SessionStatus> {
