@@ -57,7 +57,7 @@ impl Drop for RuntimePool {
 }
 
 /// Runs whenever a thread has no more work. It is a token bucket of wake-ups.
-fn limit_wake_rate() {
+pub(crate) fn limit_wake_rate() {
     thread_local! {
         static NEXT_WAKE_AT: Cell<Instant> = Cell::new(Instant::now());
     }

@@ -42,6 +42,7 @@ pub mod tombstone_log;
 
 pub use authorization::{Authorizer, Grant, TokenIdentity};
 pub use budget::get_counted_work;
+pub use cache::{PrefetchList, prefetch};
 pub use config::{ClientConfig, ConfigError, Limits, RelayConfig, Timers};
 pub use cpu_monitor::{CpuLoad, CpuMonitor, ThreadTimes};
 pub use endpoint::{Credential, Endpoint, OutputStatus, SessionEvent, SessionOptions};

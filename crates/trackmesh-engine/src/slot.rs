@@ -90,6 +90,15 @@ impl<T> Default for SlotMap<T> {
 }
 
 impl<T> SlotMap<T> {
+    /// Lists the value in `slot`, and the pointer to it.
+    #[inline]
+    pub fn list_hot_memory(&self, list: &mut crate::cache::PrefetchList, slot: Slot) {
+        if let Some(pointer @ Some(value)) = self.values.get(slot.index()) {
+            list.add_value(pointer);
+            list.add_value(&**value);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.value_count == 0
     }

@@ -4,7 +4,7 @@ use crate::OriginId;
 use crate::Scope;
 use std::collections::BTreeMap;
 
-use crate::cache::prefetch;
+use crate::cache::PrefetchList;
 use crate::ids::TrackId;
 use crate::slot::Slot;
 use crate::{SessionId, Timestamp};
@@ -136,14 +136,16 @@ impl TimerTable {
         self.positions.get(&timer).map(|position| position.0)
     }
 
-    /// Starts to load the first entries. A viewer has no others.
-    pub fn prefetch_entries(&self) {
+    /// Lists the first nodes. A viewer has no others.
+    #[inline]
+    pub fn list_hot_memory(&self, list: &mut PrefetchList) {
         let queued = self.queues.iter().filter_map(BTreeMap::first_key_value);
         for (position, timer) in
             queued.chain(self.positions.first_key_value().map(|entry| (entry.1, entry.0)))
         {
-            prefetch(position);
-            prefetch(timer);
+            // The keys and the values of a node are two arrays, of 11 elements each.
+            list.add_range(std::ptr::from_ref(position).addr(), 12 * size_of::<Position>());
+            list.add_range(std::ptr::from_ref(timer).addr(), 12 * size_of::<Timer>());
         }
     }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, Sleep, sleep};
 use trackmesh_engine::dial::{ConnectFailure, DialAction, DialPolicy, Precondition, StopReason};
 use trackmesh_engine::{CloseReason, Timestamp};
 
@@ -16,6 +16,8 @@ pub struct Connector<S> {
     clock_zero: Instant,
     /// The latest attempt on each target.
     attempts: BTreeMap<usize, Attempt<S>>,
+    /// Set while it waits for the policy's deadline, which it also holds.
+    timer: Option<(Timestamp, Pin<Box<Sleep>>)>,
 }
 
 /// A [`DialAction`] that the owner of a [`Connector`] executes.
@@ -47,7 +49,7 @@ enum Attempt<S> {
 impl<S> Connector<S> {
     /// Starts no attempt before [`Self::receive_event`].
     pub fn new(policy: DialPolicy) -> Self {
-        Self { policy, clock_zero: Instant::now(), attempts: BTreeMap::new() }
+        Self { policy, clock_zero: Instant::now(), attempts: BTreeMap::new(), timer: None }
     }
 
     /// Dials until the caller has to act. `connect` resolves a target, and then returns the future of its handshakes.
@@ -57,9 +59,22 @@ impl<S> Connector<S> {
         R: Future<Output = io::Result<F>> + Send + 'static,
         F: Future<Output = io::Result<S>> + Send + 'static,
     {
-        loop {
+        poll_fn(|context| self.poll_event(context, &connect)).await
+    }
+
+    /// Like [`Self::receive_event`], for a caller that is not `async`.
+    pub fn poll_event<R, F>(
+        &mut self,
+        context: &mut Context<'_>,
+        connect: impl Fn(usize) -> R,
+    ) -> Poll<DialEvent<S>>
+    where
+        R: Future<Output = io::Result<F>> + Send + 'static,
+        F: Future<Output = io::Result<S>> + Send + 'static,
+    {
+        let event = loop {
             match self.policy.poll_action() {
-                None => self.wait_for_progress().await,
+                None => ready!(self.poll_progress(context)),
                 Some(DialAction::Connect { target }) => {
                     let lookup = connect(target);
                     let lookup = async move { Ok(Box::pin(lookup.await?) as IoFuture<S>) };
@@ -75,13 +90,15 @@ impl<S> Connector<S> {
                     let Some(Attempt::Connected(stream)) = self.attempts.remove(&target) else {
                         unreachable!("`OpenSession` follows `handle_connected` for target {target}")
                     };
-                    return DialEvent::Connected { target, stream: *stream };
+                    break DialEvent::Connected { target, stream: *stream };
                 }
-                Some(DialAction::ReportFailure) => return DialEvent::Failed,
-                Some(DialAction::Await(precondition)) => return DialEvent::Await(precondition),
-                Some(DialAction::Stop(reason)) => return DialEvent::Stopped(reason),
+                Some(DialAction::ReportFailure) => break DialEvent::Failed,
+                Some(DialAction::Await(precondition)) => break DialEvent::Await(precondition),
+                Some(DialAction::Stop(reason)) => break DialEvent::Stopped(reason),
             }
-        }
+        };
+        self.timer = None;
+        Poll::Ready(event)
     }
 
     /// See [`DialPolicy::handle_established`].
@@ -118,12 +135,21 @@ impl<S> Connector<S> {
     }
 
     /// Waits until an attempt has a result or the policy's deadline has passed, and tells the policy.
-    async fn wait_for_progress(&mut self) {
-        let delay = self.policy.poll_timeout().duration_since(self.read_clock());
+    fn poll_progress(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let deadline = self.policy.poll_timeout();
+        let delay = deadline.duration_since(self.read_clock());
         // A timer of zero would wait for its next tick, up to 1 ms.
-        if delay.is_zero() || timeout(delay, poll_fn(|context| self.poll_attempts(context))).await.is_err() {
-            self.policy.handle_timeout(self.read_clock());
+        if !delay.is_zero() {
+            if self.poll_attempts(context).is_ready() {
+                return Poll::Ready(());
+            }
+            self.timer.take_if(|timer| timer.0 != deadline);
+            let timer = self.timer.get_or_insert_with(|| (deadline, Box::pin(sleep(delay))));
+            ready!(timer.1.as_mut().poll(context));
         }
+        self.timer = None;
+        self.policy.handle_timeout(self.read_clock());
+        Poll::Ready(())
     }
 
     fn poll_attempts(&mut self, context: &mut Context<'_>) -> Poll<()> {

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use trackmesh_client_core::{CloseReason, Endpoint, Timestamp};
+use trackmesh_client_core::{CloseReason, Endpoint, PrefetchList, Timestamp};
 use trackmesh_transport::read_clock;
 
 use crate::Error;
@@ -35,7 +35,7 @@ pub(crate) trait EventSource: Endpoint + Send + 'static {
 
     fn poll_event(&mut self) -> Option<Self::Event>;
     fn set_input_paused(&mut self, now: Timestamp, is_paused: bool);
-    fn prefetch_state(&mut self) {}
+    fn list_hot_memory(&mut self, _list: &mut PrefetchList) {}
     /// Returns the heap memory that `event` holds.
     fn count_heap_bytes(event: &Self::Event) -> usize;
 }
@@ -58,6 +58,8 @@ pub(crate) struct EventQueue<S: EventSource> {
     now: Timestamp,
     /// The last value passed to `set_input_paused`.
     is_source_paused: bool,
+    /// Set for a member of a group, which takes its events from `source` after each step. Only a close makes a batch.
+    is_bypassed: bool,
 }
 
 impl<S: EventSource> EventQueue<S> {
@@ -67,6 +69,7 @@ impl<S: EventSource> EventQueue<S> {
             batches: SmallVec::new(),
             queued_bytes: 0,
             is_source_paused: false,
+            is_bypassed: false,
             max_age: Duration::MAX,
             now: Timestamp::ZERO,
         }
@@ -74,6 +77,30 @@ impl<S: EventSource> EventQueue<S> {
 
     pub fn with_max_lag(self, max_lag: Option<Duration>) -> Self {
         Self { max_age: max_lag.map_or(Duration::MAX, |max_lag| max_lag / 2), ..self }
+    }
+
+    /// Leaves the events in `source` for [`Self::move_notifications`], and never pauses the input.
+    pub fn bypass_batches(self) -> Self {
+        Self { is_bypassed: true, ..self }
+    }
+
+    /// Appends all notifications to `output`.
+    #[inline]
+    pub fn move_notifications(&mut self, output: &mut Vec<Notification<S::Event>>) {
+        if !self.batches.is_empty() {
+            output.extend(self.batches.drain(..).flat_map(|batch| batch.notifications));
+            self.queued_bytes = 0;
+        }
+        while let Some(event) = self.source.poll_event() {
+            output.push(Notification::Event(event));
+        }
+    }
+
+    fn queue_events(&mut self) {
+        while let Some(event) = self.source.poll_event() {
+            let heap_bytes = S::count_heap_bytes(&event);
+            self.push_notification(Notification::Event(event), heap_bytes);
+        }
     }
 
     fn push_notification(&mut self, notification: Notification<S::Event>, heap_bytes: usize) {
@@ -101,16 +128,16 @@ impl<S: EventSource> Role for EventQueue<S> {
         &mut self.source
     }
 
-    fn prefetch_state(&mut self) {
-        self.source.prefetch_state();
+    fn list_hot_memory(&mut self, list: &mut PrefetchList) {
+        self.source.list_hot_memory(list);
     }
 
     fn finish_step(&mut self, now: Timestamp) -> bool {
         self.now = now;
-        while let Some(event) = self.source.poll_event() {
-            let heap_bytes = S::count_heap_bytes(&event);
-            self.push_notification(Notification::Event(event), heap_bytes);
+        if self.is_bypassed {
+            return false;
         }
+        self.queue_events();
         if self.is_source_paused != self.is_input_paused() {
             self.is_source_paused = self.is_input_paused();
             self.source.set_input_paused(now, self.is_source_paused);
@@ -119,11 +146,13 @@ impl<S: EventSource> Role for EventQueue<S> {
     }
 
     fn is_input_paused(&self) -> bool {
-        self.queued_bytes >= MAX_QUEUED_BYTES
-            || self.batches.first().is_some_and(|batch| self.now > batch.created_at + self.max_age)
+        !self.is_bypassed
+            && (self.queued_bytes >= MAX_QUEUED_BYTES
+                || self.batches.first().is_some_and(|batch| self.now > batch.created_at + self.max_age))
     }
 
     fn record_close(&mut self, reason: CloseReason) {
+        self.queue_events();
         let heap_bytes = reason.detail.len();
         self.push_notification(Notification::SessionClosed(reason), heap_bytes);
     }

@@ -18,6 +18,7 @@
 //! ```
 //!
 //! A [`Publisher`] writes tracks, and a [`Watcher`] lists live tracks without receiving frames.
+//! A [`SubscriberGroup`] runs thousands of subscribers on one thread.
 //!
 //! Prefixes match whole segments:
 //!
@@ -43,6 +44,7 @@
 mod driver;
 mod error;
 mod event_queue;
+mod group;
 mod options;
 mod publisher;
 mod subscriber;
@@ -50,13 +52,14 @@ mod watcher;
 
 pub use error::{DialFailure, Error};
 pub use event_queue::Notification;
+pub use group::{GroupMember, GroupWaker, MemberId, SubscriberGroup};
 pub use options::ClientOptions;
 pub use publisher::{BatchWriter, Publisher};
 pub use subscriber::{Subscriber, SubscriberHandle};
 pub use trackmesh_client_core::status::{
     DirectionStatus, HISTOGRAM_BOUNDS_MICROS, Histogram, InterestStatus, Metrics, SessionStatus,
 };
-pub use trackmesh_client_core::{CacheShortfall, PublisherHealth};
+pub use trackmesh_client_core::{CacheShortfall, PrefetchList, PublisherHealth};
 pub use trackmesh_client_core::{
     CloseCode, CloseReason, DEFAULT_PRIORITY, EndReason, Epoch, Event, FetchError, Frame, Gap, GapReason,
     Limits, ListingEvent, Path, PathError, Prefix, PrefixGapReason, PrefixSet, PublishError, Source,

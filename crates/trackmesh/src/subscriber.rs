@@ -3,7 +3,7 @@
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
-use trackmesh_client_core::{ClientConfig, SubscriberCore, Timestamp};
+use trackmesh_client_core::{ClientConfig, PrefetchList, SubscriberCore, Timestamp};
 use trackmesh_transport::read_clock;
 
 use crate::driver::{Driver, Shared};
@@ -25,7 +25,7 @@ pub struct Subscriber {
 /// Edits the interest set of a [`Subscriber`] from any task or thread. No method waits.
 #[derive(Clone)]
 pub struct SubscriberHandle {
-    shared: Arc<Shared<EventQueue<SubscriberCore>>>,
+    pub(crate) shared: Arc<Shared<EventQueue<SubscriberCore>>>,
 }
 
 impl Subscriber {
@@ -196,8 +196,8 @@ impl EventSource for SubscriberCore {
         self.set_input_paused(now, is_paused);
     }
 
-    fn prefetch_state(&mut self) {
-        self.prefetch_state();
+    fn list_hot_memory(&mut self, list: &mut PrefetchList) {
+        self.list_hot_memory(list);
     }
 
     fn count_heap_bytes(event: &Event) -> usize {

@@ -10,17 +10,18 @@ use std::sync::{Arc, mpsc as blocking};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use process::EmulatedProcess;
 use publisher::{PublisherCommand, PublisherTask};
 use rustc_hash::FxHashMap;
-use subscriber::{ConnectedSubscriber, SubscriberCommand, SubscriberThread, send_invalid_edit};
+use subscriber::{CommandSender, SubscriberCommand, SubscriberThread, send_invalid_edit};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 use tokio::task::{JoinError, JoinSet};
 use trackmesh::{ClientOptions, Publisher, Subscriber};
-use trackmesh_checker::{Checker, DeliveryRecorder, PartialReport, SubscriberChecker};
+use trackmesh_checker::{Checker, PartialReport};
 use trackmesh_trace::{Action, Client, Event, Fault, InvalidEdit, Micros, Trace};
 
 use crate::clock::TraceClock;
@@ -31,10 +32,11 @@ const MAX_CONCURRENT_CONNECTS: usize = 64;
 
 /// Clients that have their sessions, and wait for the start time.
 pub(crate) struct ConnectedClients {
-    publishers: Vec<Connection<Publisher>>,
-    /// The runtime of each thread, and its subscribers.
-    subscribers: Vec<(Handle, Vec<ConnectedSubscriber>)>,
-    /// Publishers have their own threads, so that a burst of frames delays no subscriber.
+    publishers: Vec<Connection>,
+    subscriber_threads: Vec<SubscriberThread>,
+    /// The thread of each subscriber, and its index there.
+    subscribers: FxHashMap<usize, (usize, usize)>,
+    /// The threads of the publishers, and the one that polls the subscribers' dials.
     pools: [RuntimePool; 2],
     processes: FxHashMap<ProcessId, EmulatedProcess>,
 }
@@ -42,10 +44,10 @@ pub(crate) struct ConnectedClients {
 /// A client's index in the trace, and the number of its process.
 type ProcessId = (usize, usize);
 
-/// A client, and the runtime that drives its sessions.
-struct Connection<C> {
+/// A publisher, and the runtime that drives its sessions.
+struct Connection {
     id: ProcessId,
-    client: C,
+    client: Publisher,
     runtime: Handle,
 }
 
@@ -62,7 +64,7 @@ pub(crate) struct RunningClients {
 #[derive(Default)]
 struct Dispatcher {
     /// Dropped first, so that no subscriber sees the publishers close.
-    subscriber_threads: Vec<UnboundedSender<SubscriberCommand>>,
+    subscriber_threads: Vec<CommandSender>,
     /// The thread of each subscriber, and its index there.
     subscribers: FxHashMap<usize, (usize, usize)>,
     publishers: FxHashMap<ProcessId, UnboundedSender<PublisherCommand>>,
@@ -85,10 +87,7 @@ impl ConnectedClients {
                 entry.insert(EmulatedProcess::start()?);
             }
         }
-        let mut pools = [
-            RuntimePool::new("publisher", shard.thread_count),
-            RuntimePool::new("subscriber", shard.subscriber_thread_count),
-        ];
+        let mut pools = [RuntimePool::new("publisher", shard.thread_count), RuntimePool::new("dialler", 1)];
 
         let first_processes = (0..trace.publishers.len()).map(|index| (index, 0));
         let ids: BTreeSet<ProcessId> = first_processes
@@ -102,29 +101,32 @@ impl ConnectedClients {
                 }
             });
         let runtimes = runtimes.collect::<Result<_>>()?;
-        let publishers =
-            connect_clients(shard, "publisher", &trace.publishers, runtimes, Publisher::connect).await?;
+        let options = shard.credentials.build_client_options()?;
+        let publishers = connect_publishers(shard, &options, runtimes).await?;
 
-        let indexes = (0..trace.subscribers.len()).filter(|index| is_local(&trace.subscribers[*index]));
-        let runtimes =
-            indexes.map(|index| Ok(((index, 0), pools[1].select_runtime()?))).collect::<Result<_>>()?;
-        let subscribers =
-            connect_clients(shard, "subscriber", &trace.subscribers, runtimes, Subscriber::connect).await?;
-        let mut threads: FxHashMap<_, (Handle, Vec<_>, DeliveryRecorder)> = FxHashMap::default();
-        for Connection { id: (index, _), client, runtime } in subscribers {
-            let (_, members, deliveries) = threads
-                .entry(runtime.id())
-                .or_insert_with(|| (runtime, Vec::new(), DeliveryRecorder::default()));
-            let checker =
-                SubscriberChecker::new(&shard.checker, index).with_delivery_recorder(deliveries.clone());
-            members.push((index, client, checker));
+        let (mut subscribers, mut settings) = (FxHashMap::default(), Vec::new());
+        let local_subscribers = trace.subscribers.iter().enumerate().filter(|(_, client)| is_local(client));
+        for (position, (index, client)) in local_subscribers.enumerate() {
+            let thread_index = position % shard.subscriber_thread_count;
+            if thread_index == settings.len() {
+                settings.push(Vec::new());
+            }
+            subscribers.insert(index, (thread_index, settings[thread_index].len()));
+            let (addresses, options) = build_settings(shard, &options, client);
+            settings[thread_index].push((index, addresses, options));
         }
-        let subscribers = threads.into_values().map(|(runtime, members, _)| (runtime, members)).collect();
-        Ok(Self { publishers, subscribers, pools, processes })
+        let mut threads = Vec::new();
+        for settings in settings {
+            let shared = (shard.trace.clone(), shard.checker.clone(), shard.progress.clone());
+            threads.push(SubscriberThread::start(settings, shared, pools[1].select_runtime()?));
+        }
+        let subscriber_threads = try_join_all(threads).await?;
+        Ok(Self { publishers, subscriber_threads, subscribers, pools, processes })
     }
 
     pub fn start(self, shard: &Shard, clock: TraceClock) -> Result<RunningClients> {
-        let mut dispatcher = Dispatcher { processes: self.processes, ..Dispatcher::default() };
+        let mut dispatcher =
+            Dispatcher { processes: self.processes, subscribers: self.subscribers, ..Dispatcher::default() };
         let mut tasks = JoinSet::new();
         for Connection { id, client, runtime } in self.publishers {
             let (sender, commands) = unbounded_channel();
@@ -132,15 +134,10 @@ impl ConnectedClients {
             let task = PublisherTask::new(id.0, client, shard.trace.clone(), clock, shard.progress.clone());
             tasks.spawn_on(task.run(commands).map_ok(|()| PartialReport::default()), &runtime);
         }
-        for (thread_index, (runtime, members)) in self.subscribers.into_iter().enumerate() {
-            let (sender, commands) = unbounded_channel();
-            dispatcher.subscriber_threads.push(sender);
-            let locations =
-                members.iter().enumerate().map(|(member, (index, ..))| (*index, (thread_index, member)));
-            dispatcher.subscribers.extend(locations);
-            let (trace, progress) = (shard.trace.clone(), shard.progress.clone());
-            let thread = Arc::new(SubscriberThread { trace, clock, progress, frame_count: 0.into() });
-            tasks.spawn_on(thread.run(members, commands), &runtime);
+        for SubscriberThread { commands, report } in self.subscriber_threads {
+            commands.send_command(SubscriberCommand::Start(clock));
+            dispatcher.subscriber_threads.push(commands);
+            tasks.spawn(async { report.await? });
         }
         let (dispatcher, trace, checker) = (Arc::new(dispatcher), shard.trace.clone(), shard.checker.clone());
         let (scheduler, (guard, stop_signal)) = (dispatcher.clone(), blocking::channel());
@@ -154,25 +151,25 @@ fn get_process_id(trace: &Trace, publication: usize) -> ProcessId {
     (trace.publications[publication].publisher, trace.publications[publication].process)
 }
 
-/// Connects one of `clients` on each of `runtimes`.
-async fn connect_clients<C: Send + 'static, F>(
+/// Returns the addresses of the relays of `client`, and its options.
+fn build_settings(shard: &Shard, options: &ClientOptions, client: &Client) -> (Vec<String>, ClientOptions) {
+    let addresses = client.relays.iter().map(|relay| shard.locations[*relay].address.to_string());
+    let mut options = options.clone().with_name(&client.id);
+    options.max_lag = client.max_lag.map(Duration::from_micros);
+    (addresses.collect(), options)
+}
+
+/// Connects one publisher on each of `runtimes`.
+async fn connect_publishers(
     shard: &Shard,
-    role: &str,
-    clients: &[Client],
+    options: &ClientOptions,
     runtimes: Vec<(ProcessId, Handle)>,
-    connect: fn(Vec<String>, ClientOptions) -> F,
-) -> Result<Vec<Connection<C>>>
-where
-    F: Future<Output = Result<C, trackmesh::Error>> + Send + 'static,
-{
-    let options = &shard.credentials.build_client_options()?;
+) -> Result<Vec<Connection>> {
     let connections = stream::iter(runtimes).map(|(id, runtime)| async move {
-        let Client { id: name, relays, max_lag } = &clients[id.0];
-        let addresses = relays.iter().map(|relay| shard.locations[*relay].address.to_string()).collect();
-        let mut options = options.clone().with_name(name);
-        options.max_lag = max_lag.map(Duration::from_micros);
-        let client = runtime.spawn(connect(addresses, options));
-        let client = client.await?.with_context(|| format!("{role} {name:?} cannot connect"))?;
+        let publisher = &shard.trace.publishers[id.0];
+        let (addresses, options) = build_settings(shard, options, publisher);
+        let client = runtime.spawn(Publisher::connect(addresses, options));
+        let client = client.await?.with_context(|| format!("publisher {:?} cannot connect", publisher.id))?;
         anyhow::Ok(Connection { id, client, runtime })
     });
     connections.buffer_unordered(MAX_CONCURRENT_CONNECTS).try_collect().await
@@ -209,7 +206,7 @@ impl RunningClients {
     pub async fn is_drained(&self) -> bool {
         for thread in &self.dispatcher.subscriber_threads {
             let (sender, reply) = oneshot::channel();
-            _ = thread.send(SubscriberCommand::CheckDrained(sender));
+            thread.send_command(SubscriberCommand::CheckDrained(sender));
             if reply.await == Ok(false) {
                 return false;
             }
@@ -282,7 +279,7 @@ impl Dispatcher {
                 let (thread, member) = self.subscribers[&subscriber];
                 let command =
                     SubscriberCommand::SetInterest { member, at: event.at, prefixes: prefixes.clone() };
-                _ = self.subscriber_threads[thread].send(command);
+                self.subscriber_threads[thread].send_command(command);
             }
             _ => {}
         }

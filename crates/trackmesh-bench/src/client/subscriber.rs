@@ -1,30 +1,35 @@
-//! The subscribers of one thread: a task for each passes its events to the checker, and one more issues all edits.
+//! The subscribers of one thread: a group whose members pass their events to the checker.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use tokio::sync::mpsc::UnboundedReceiver;
+use anyhow::{Context, Result, anyhow};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
-use trackmesh::{EndReason, Error, Event, PathError, Prefix, Subscriber, SubscriberHandle};
-use trackmesh_checker::{self as checker, PartialReport, SubscriberChecker};
+use trackmesh::{
+    ClientOptions, EndReason, Error, Event, GroupMember, GroupWaker, MemberId, Notification, PathError,
+    PrefetchList, Prefix, Subscriber, SubscriberGroup,
+};
+use trackmesh_checker::{self as checker, Checker, DeliveryRecorder, PartialReport, SubscriberChecker};
 use trackmesh_trace::{InvalidEdit, Micros, Prefixes, Trace, to_milliseconds};
 
 use crate::clock::TraceClock;
+use crate::pool::limit_wake_rate;
 use crate::progress::Progress;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-/// Bounds how long a backlog of events delays an edit.
-const MAX_BATCH_EVENTS: usize = 512;
 /// A relay that has not refused an invalid edit after this long counts as having accepted it.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONCURRENT_CONNECTS: usize = 8;
 
-/// A subscriber's index in the trace, its client and its checker.
-pub(super) type ConnectedSubscriber = (usize, Subscriber, SubscriberChecker);
+/// A subscriber's index in the trace, the addresses of its relays, and its options.
+pub(super) type SubscriberSettings = (usize, Vec<String>, ClientOptions);
 
 pub(super) enum SubscriberCommand {
+    /// Precedes the other commands.
+    Start(TraceClock),
     SetInterest {
         /// The subscriber's index on its thread.
         member: usize,
@@ -35,118 +40,246 @@ pub(super) enum SubscriberCommand {
     CheckDrained(oneshot::Sender<bool>),
 }
 
-/// What the subscribers of one thread share.
-pub(super) struct SubscriberThread {
-    pub trace: Arc<Trace>,
-    pub clock: TraceClock,
-    pub progress: Arc<Progress>,
-    /// The frames that `progress` lacks.
-    pub frame_count: AtomicU64,
+/// The commands to one thread. Dropping it makes the thread report, and close its subscribers.
+pub(super) struct CommandSender {
+    sender: Option<Sender<SubscriberCommand>>,
+    waker: GroupWaker,
 }
 
-/// One subscriber. Only tasks of its thread take the lock.
+impl CommandSender {
+    /// The command is lost if the thread has failed, which its report says.
+    pub fn send_command(&self, command: SubscriberCommand) {
+        _ = self.sender.as_ref().map(|sender| sender.send(command));
+        self.waker.wake_group();
+    }
+}
+
+impl Drop for CommandSender {
+    fn drop(&mut self) {
+        self.sender = None;
+        self.waker.wake_group();
+    }
+}
+
+/// A thread whose subscribers have connected.
+pub(super) struct SubscriberThread {
+    pub commands: CommandSender,
+    pub report: oneshot::Receiver<Result<PartialReport>>,
+}
+
+/// What the subscribers of one thread share.
+struct ThreadState {
+    trace: Arc<Trace>,
+    /// Set at the start.
+    clock: Option<TraceClock>,
+    progress: Arc<Progress>,
+    /// The frames that `progress` lacks.
+    frame_count: u64,
+    connected_count: usize,
+    /// The checkers of the subscribers that a relay has refused, by their index in the trace.
+    refused_checkers: Vec<(usize, SubscriberChecker)>,
+    failure: Option<anyhow::Error>,
+}
+
+/// One subscriber.
 struct Member {
     /// The index in the trace.
     index: usize,
-    handle: SubscriberHandle,
+    has_connected: bool,
     /// `None` once it has finished.
-    checker: Mutex<Option<SubscriberChecker>>,
+    checker: Option<SubscriberChecker>,
 }
 
-impl Member {
-    fn lock_checker(&self) -> MutexGuard<'_, Option<SubscriberChecker>> {
-        self.checker.lock().expect("the checker does not panic")
-    }
-
-    fn update_checker<T>(&self, update: impl FnOnce(&mut SubscriberChecker) -> T) -> T {
-        update(self.lock_checker().as_mut().expect("the subscriber has not finished"))
-    }
+struct GroupDriver {
+    group: SubscriberGroup<Member>,
+    /// The index in the trace and the id of each subscriber.
+    members: Vec<(usize, MemberId)>,
+    state: ThreadState,
 }
 
 impl SubscriberThread {
-    /// Runs `subscribers` until `commands` closes.
-    pub async fn run(
-        self: Arc<Self>,
-        subscribers: Vec<ConnectedSubscriber>,
-        mut commands: UnboundedReceiver<SubscriberCommand>,
-    ) -> Result<PartialReport> {
-        let (mut report, mut members, mut tasks) = (PartialReport::default(), Vec::new(), JoinSet::new());
-        for (index, subscriber, checker) in subscribers {
-            let member =
-                Arc::new(Member { index, handle: subscriber.handle(), checker: Mutex::new(Some(checker)) });
-            tasks.spawn(self.clone().check_events(member.clone(), subscriber));
-            members.push(member);
-        }
-        let (mut progress_timer, mut drained_count) = (tokio::time::interval(PROGRESS_INTERVAL), 0);
-        loop {
-            tokio::select! {
-                biased;
-                command = commands.recv() => match command {
-                    Some(SubscriberCommand::SetInterest { member, at, prefixes }) => {
-                        members[member].handle.set_interest(parse_prefixes(&prefixes)?);
-                        report.record_schedule_lag(self.clock.now().saturating_sub(at));
-                        members[member].update_checker(|checker| checker.record_edit(at, &prefixes));
-                    }
-                    Some(SubscriberCommand::CheckDrained(reply)) => {
-                        let is_drained = |member: &&Arc<Member>| member.update_checker(|checker| checker.is_drained());
-                        drained_count += members[drained_count..].iter().take_while(is_drained).count();
-                        _ = reply.send(drained_count == members.len());
-                    }
-                    None => break,
-                },
-                Some(result) = tasks.join_next() => result??,
-                _ = progress_timer.tick() => self.update_progress(&members),
+    /// Starts a thread, and waits until all `subscribers` have connected on it.
+    pub async fn start(
+        subscribers: Vec<SubscriberSettings>,
+        (trace, checker, progress): (Arc<Trace>, Checker, Arc<Progress>),
+        runtime: Handle,
+    ) -> Result<Self> {
+        let group = SubscriberGroup::new(runtime)?;
+        let ((sender, commands), waker) = (channel(), group.get_waker());
+        let ((connected_sender, connected), (report_sender, report)) =
+            (oneshot::channel(), oneshot::channel());
+        let (clock, frame_count, connected_count, refused_checkers, failure) = Default::default();
+        let state =
+            ThreadState { trace, clock, progress, frame_count, connected_count, refused_checkers, failure };
+        let mut driver = GroupDriver { group, members: Vec::new(), state };
+        let span = tracing::Span::current();
+        std::thread::Builder::new().name("subscriber".into()).spawn(move || {
+            let _span = span.entered();
+            let result = driver.connect_subscribers(subscribers, &checker);
+            if result.is_ok() & connected_sender.send(result).is_ok() {
+                _ = report_sender.send(driver.run_commands(&commands));
+                driver.close_subscribers();
+            }
+        })?;
+        connected.await??;
+        Ok(Self { commands: CommandSender { sender: Some(sender), waker }, report })
+    }
+}
+
+impl GroupDriver {
+    fn connect_subscribers(&mut self, subscribers: Vec<SubscriberSettings>, checker: &Checker) -> Result<()> {
+        let deliveries = DeliveryRecorder::default();
+        for (index, addresses, options) in subscribers {
+            let checker = SubscriberChecker::new(checker, index).with_delivery_recorder(deliveries.clone());
+            let member = Member { index, has_connected: false, checker: Some(checker) };
+            self.members.push((index, self.group.add_member(addresses, &options, member)?));
+            while self.members.len() >= self.state.connected_count + MAX_CONCURRENT_CONNECTS {
+                self.run_round(None)?;
             }
         }
-        for checker in members.iter().filter_map(|member| member.lock_checker().take()) {
-            report.merge(checker.finish(self.clock.now()));
+        while self.members.len() > self.state.connected_count {
+            self.run_round(None)?;
+        }
+        Ok(())
+    }
+
+    fn run_round(&mut self, timeout: Option<Duration>) -> Result<bool> {
+        let has_more_work =
+            self.group.run_round(&mut self.state, timeout).context("cannot poll the sockets")?;
+        self.state.failure.take().map_or(Ok(has_more_work), Err)
+    }
+
+    /// Runs the subscribers until `commands` closes.
+    fn run_commands(&mut self, commands: &Receiver<SubscriberCommand>) -> Result<PartialReport> {
+        let (mut report, mut drained_count, mut progress_at) = (PartialReport::default(), 0, Instant::now());
+        loop {
+            match commands.try_recv() {
+                Ok(SubscriberCommand::Start(clock)) => self.state.clock = Some(clock),
+                Ok(SubscriberCommand::SetInterest { member, at, prefixes }) => {
+                    if let Some(handle) = self.group.get_handle(self.members[member].1) {
+                        handle.set_interest(parse_prefixes(&prefixes)?);
+                    }
+                    report.record_schedule_lag(self.state.read_clock().saturating_sub(at));
+                    self.get_checker(member).record_edit(at, &prefixes);
+                }
+                Ok(SubscriberCommand::CheckDrained(reply)) => {
+                    let members = drained_count..self.members.len();
+                    drained_count +=
+                        members.take_while(|member| self.get_checker(*member).is_drained()).count();
+                    _ = reply.send(drained_count == self.members.len());
+                }
+                Err(TryRecvError::Empty) => {
+                    if !self.run_round(Some(PROGRESS_INTERVAL))? {
+                        limit_wake_rate();
+                    }
+                    if Instant::now() >= progress_at {
+                        progress_at = Instant::now() + PROGRESS_INTERVAL;
+                        self.update_progress();
+                    }
+                }
+                Err(TryRecvError::Disconnected) => break,
+            }
+        }
+        let (now, refused_checkers) =
+            (self.state.read_clock(), std::mem::take(&mut self.state.refused_checkers));
+        let checkers = self.members.iter().filter_map(|(_, id)| self.group.get_member(*id)?.checker.take());
+        for checker in checkers.chain(refused_checkers.into_iter().map(|(_, checker)| checker)) {
+            report.merge(checker.finish(now));
         }
         Ok(report)
     }
 
-    /// Runs until the subscriber is refused or fails.
-    async fn check_events(
-        self: Arc<Self>,
-        member: Arc<Member>,
-        mut subscriber: Subscriber,
-    ) -> Result<(), Error> {
-        loop {
-            let first_event = subscriber.receive_event().await;
-            let mut checker = member.lock_checker();
-            let Some(checker) = checker.as_mut() else { return Ok(()) };
-            // The events that arrived together share one reading of the clock.
-            let (now, mut frame_count) = (self.clock.now(), 0);
-            let later_events = std::iter::from_fn(|| subscriber.try_receive_event().transpose());
-            let result =
-                [first_event].into_iter().chain(later_events.take(MAX_BATCH_EVENTS)).try_for_each(|event| {
-                    frame_count += u64::from(matches!(event, Ok(Event::Frame(_))));
-                    event.map(|event| self.record_event(&member, checker, now, &event))
-                });
-            self.frame_count.fetch_add(frame_count, Ordering::Relaxed);
-            if let Err(Error::Refused(reason)) = result {
-                checker.record_event(now, checker::Event::Refused { reason: &reason.code.to_string() });
-                return Ok(());
+    fn close_subscribers(&mut self) {
+        self.members.iter().for_each(|(_, id)| self.group.close_member(*id));
+        while self.group.count_members() > 0 && self.group.run_round(&mut self.state, None).is_ok() {}
+    }
+
+    fn get_checker(&mut self, member: usize) -> &mut SubscriberChecker {
+        let (index, id) = self.members[member];
+        let checker = match self.group.get_member(id) {
+            Some(member) => member.checker.as_mut(),
+            None => self
+                .state
+                .refused_checkers
+                .iter_mut()
+                .find(|entry| entry.0 == index)
+                .map(|entry| &mut entry.1),
+        };
+        checker.expect("a subscriber keeps its checker until the thread reports")
+    }
+
+    fn update_progress(&mut self) {
+        let (progress, now) = (self.state.progress.clone(), self.state.read_clock());
+        progress.frames_delivered.fetch_add(std::mem::take(&mut self.state.frame_count), Ordering::Relaxed);
+        if progress.page_url.is_none() || self.state.clock.is_none() {
+            return;
+        }
+        for member in 0..self.members.len() {
+            let checker = self.get_checker(member);
+            let (open_waits, report) = (checker.measure_open_waits(now), checker.take_report());
+            let mut state = progress.lock_state();
+            state.report.merge(report);
+            state.open_waits.insert(self.members[member].0, open_waits);
+        }
+    }
+}
+
+impl GroupMember for Member {
+    type Shared = ThreadState;
+
+    fn handle_connected(&mut self, state: &mut ThreadState) {
+        self.has_connected = true;
+        state.connected_count += 1;
+    }
+
+    fn handle_notifications(
+        &mut self,
+        state: &mut ThreadState,
+        notifications: &mut Vec<Notification<Event>>,
+    ) {
+        let Some(checker) = &mut self.checker else { return };
+        // The events that arrived together share one reading of the clock.
+        let now = state.read_clock();
+        for notification in &*notifications {
+            if let Notification::Event(event) = notification {
+                state.frame_count += u64::from(matches!(event, Event::Frame(_)));
+                state.record_event(self.index, checker, now, event);
             }
-            result?;
         }
     }
 
-    fn update_progress(&self, members: &[Arc<Member>]) {
-        self.progress
-            .frames_delivered
-            .fetch_add(self.frame_count.swap(0, Ordering::Relaxed), Ordering::Relaxed);
-        for member in members.iter().filter(|_| self.progress.page_url.is_some()) {
-            let (open_waits, report) = member.update_checker(|checker| {
-                (checker.measure_open_waits(self.clock.now()), checker.take_report())
-            });
-            let mut state = self.progress.lock_state();
-            state.report.merge(report);
-            state.open_waits.insert(member.index, open_waits);
+    fn handle_end(self, state: &mut ThreadState, error: Error) {
+        let name = &state.trace.subscribers[self.index].id;
+        match (self.checker, error) {
+            (None, _) => {}
+            (_, error) if !self.has_connected => {
+                state.failure = Some(anyhow!(error).context(format!("subscriber {name:?} cannot connect")));
+            }
+            (Some(mut checker), Error::Refused(reason)) => {
+                let event = checker::Event::Refused { reason: &reason.code.to_string() };
+                checker.record_event(state.read_clock(), event);
+                state.refused_checkers.push((self.index, checker));
+            }
+            (_, error) => state.failure = Some(error.into()),
         }
+    }
+
+    fn list_hot_memory(&self, list: &mut PrefetchList) {
+        self.checker
+            .iter()
+            .flat_map(SubscriberChecker::iter_track_states)
+            .for_each(|state| list.add_value(state));
+    }
+}
+
+impl ThreadState {
+    /// Returns the trace time, which is 0 until the start.
+    fn read_clock(&self) -> Micros {
+        self.clock.map_or(0, TraceClock::now)
     }
 
     #[deny(clippy::wildcard_enum_match_arm)]
-    fn record_event(&self, member: &Member, checker: &mut SubscriberChecker, now: Micros, event: &Event) {
+    fn record_event(&self, index: usize, checker: &mut SubscriberChecker, now: Micros, event: &Event) {
         let applied_prefixes: Vec<&str>;
         let event = match event {
             Event::Frame(frame) => checker::Event::Frame {
@@ -203,7 +336,7 @@ impl SubscriberThread {
         };
         if !matches!(event, checker::Event::Frame { .. }) {
             tracing::debug!(
-                subscriber = self.trace.subscribers[member.index].id,
+                subscriber = self.trace.subscribers[index].id,
                 at_ms = to_milliseconds(now),
                 "{event:?}"
             );

@@ -111,6 +111,11 @@ impl SubscriberChecker {
         }
     }
 
+    /// Iterates over the state that the frames of a viewer's few tracks change, for a caller that prefetches it.
+    pub fn iter_track_states(&self) -> impl Iterator<Item = &impl Sized> {
+        self.tracks.values().take(4)
+    }
+
     /// Returns whether every edit is applied and every required track has been delivered to its end.
     pub fn is_drained(&self) -> bool {
         let until = self.oracle.trace.end + self.oracle.get_drain_timeout();

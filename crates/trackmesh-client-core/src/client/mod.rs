@@ -136,8 +136,8 @@ impl Client {
         Node::new(Context::new(now, timers, self.config.limits.clone()))
     }
 
-    pub fn prefetch_links(&self) {
-        self.links.iter().take(2).for_each(crate::cache::prefetch);
+    pub fn list_hot_memory(&self, list: &mut crate::cache::PrefetchList) {
+        list.add_value(&self.links[..self.links.len().min(2)]);
     }
 
     pub fn get_config(&self) -> &ClientConfig {

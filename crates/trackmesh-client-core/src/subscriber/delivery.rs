@@ -1,12 +1,10 @@
 //! One track's cursor in a subscriber: it turns records and gaps into events (D7, D8).
 
 use crate::Timestamp;
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-
 use super::event::{EndReason, Event, Frame, Gap};
+pub(super) use super::event_queue::EventQueue;
 use super::inbound_tracks::InboundTracks;
 use crate::context::Context;
 use crate::limits::MAX_FRAME_BYTES;
@@ -14,49 +12,12 @@ use crate::store::{Track, TrackId};
 use crate::wire::{Chunk, GapRange, JoinPoint, Record, RecordKind};
 use crate::{GapReason, Seq};
 
-/// The small payloads of a burst share allocations of this size, which a retained payload keeps alive.
-const PAYLOAD_ARENA_BYTES: usize = 8 * 1024;
-/// A viewer receives fewer events in one read. Their own allocations are cheaper than an arena's reference counts.
-const MIN_BURST_LENGTH: usize = 12;
-
 /// A shorter difference between a group's age and its arrival may be transit time.
 const MIN_PUBLISHER_LAG: Duration = Duration::from_millis(300);
 /// The time in which a subscriber that has no events to queue reads a full socket buffer.
 const HOLD_DURATION: Duration = Duration::from_millis(50);
 /// A frame whose fragments have arrived for this long shows that its path lags.
 const SLOW_FRAME_DURATION: Duration = Duration::from_millis(500);
-
-/// The events that the application has not yet read.
-#[derive(Debug, Default)]
-pub(super) struct EventQueue {
-    pub events: VecDeque<Event>,
-    arena: BytesMut,
-}
-
-impl EventQueue {
-    /// An empty queue keeps no memory. The next subscriber on the thread reuses it while it is in the CPU cache.
-    #[inline]
-    pub fn pop_event(&mut self) -> Option<Event> {
-        let event = self.events.pop_front();
-        if event.is_none() && self.events.capacity() > 0 {
-            *self = Self::default();
-        }
-        event
-    }
-
-    #[inline]
-    fn copy_payload(&mut self, payload: &[u8]) -> Bytes {
-        if self.events.len() < MIN_BURST_LENGTH || payload.len() > PAYLOAD_ARENA_BYTES / 4 {
-            self.events.reserve(MIN_BURST_LENGTH.saturating_sub(self.events.len()));
-            return Bytes::copy_from_slice(payload);
-        }
-        if self.arena.capacity() < payload.len() {
-            self.arena.reserve(PAYLOAD_ARENA_BYTES);
-        }
-        self.arena.extend_from_slice(payload);
-        self.arena.split().freeze()
-    }
-}
 
 /// Which missing records are given up, apart from those in a final gap.
 #[derive(Clone, Copy, Debug, Default)]

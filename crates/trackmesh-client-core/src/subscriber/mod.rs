@@ -4,6 +4,7 @@ mod coverage;
 mod delivery;
 mod epochs;
 mod event;
+mod event_queue;
 mod first_dials;
 mod group_fetches;
 mod inbound_tracks;
@@ -27,7 +28,7 @@ use self::subscriptions::Subscriber;
 pub use self::track_switch::SwitchError;
 use self::track_switch::SwitchFilter;
 pub use self::watcher::WatcherCore;
-use crate::cache::prefetch;
+use crate::cache::PrefetchList;
 use crate::client::{TokenSizeError, check_token};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
@@ -192,21 +193,14 @@ impl SubscriberCore {
         self.0.role.get_consumer_mut().pop_event()
     }
 
-    /// Starts to load what the next input needs into the CPU cache, and changes nothing. With thousands of subscribers on a
-    /// thread, all of it has been evicted since the last input, and a miss at each use would take most of the time.
-    pub fn prefetch_state(&mut self) {
-        prefetch(self);
-        let Engine { node, role, .. } = &mut self.0;
-        role.get_consumer_and_inbound_tracks().1.prefetch_links();
-        role.client.prefetch_links();
-        let session = role.client.get_primary().and_then(|slot| node.sessions.get(slot));
-        session.inspect(|session| prefetch(*session));
-        node.context.timer_table.prefetch_entries();
-        role.get_consumer_mut().prefetch_subscriptions();
-        role.get_inbound_tracks().prefetch_tracks();
-        let session = role.client.get_primary().and_then(|slot| node.sessions.get(slot));
-        session.and_then(|session| session.peer.as_deref()).inspect(|peer| prefetch(*peer));
-        self.0.prefetch_clock_readings();
+    /// Adds the allocations that the next input will probably access to `list`, without this struct. It changes nothing.
+    pub fn list_hot_memory(&mut self, list: &mut PrefetchList) {
+        let Some(slot) = self.0.role.client.get_primary() else { return };
+        self.0.list_hot_memory(list, slot);
+        self.0.role.client.list_hot_memory(list);
+        let (subscriber, inbound_tracks) = self.0.role.get_consumer_and_inbound_tracks();
+        subscriber.list_hot_memory(list);
+        inbound_tracks.list_hot_memory(list);
     }
 
     /// Tells the state machine that the driver has stopped reading the socket because the

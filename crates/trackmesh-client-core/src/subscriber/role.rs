@@ -410,11 +410,13 @@ impl<C: Consumer> Role for Receiver<C> {
     #[inline]
     fn append_chunks(&mut self, context: &mut Context, slot: Slot, chunks: &[InboundChunk<'_>]) -> usize {
         self.finish_cut(context);
-        // Source selection observes each delivery, so every chunk is delivered before the next is stored.
-        let count = self.inbound_tracks.append_chunks(context, slot, &chunks[..1]);
-        if count > 0 {
-            self.sample_path_lag(context, slot, &chunks[0].chunk);
-        }
+        // Source selection and switches observe each delivery, so their chunks are delivered before the next is stored.
+        let max_count = match self.consumer.find_switch_filter() {
+            None => self.inbound_tracks.count_single_epoch_chunks(chunks).max(1),
+            Some(_) => 1,
+        };
+        let count = self.inbound_tracks.append_chunks(context, slot, &chunks[..max_count]);
+        chunks[..count].iter().for_each(|chunk| self.sample_path_lag(context, slot, &chunk.chunk));
         count
     }
 

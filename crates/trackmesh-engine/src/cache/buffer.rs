@@ -215,18 +215,8 @@ pub fn prefetch_slice<T>(items: &[T]) {
     prefetch_bytes(items.as_ptr().cast(), size_of_val(items));
 }
 
-/// Like [`prefetch`], for the next few items that are pushed to `queue`, if that is empty.
-#[inline]
-pub fn prefetch_empty_queue<T>(queue: &mut std::collections::VecDeque<T>) {
-    if queue.is_empty() {
-        // This moves the queue to the start of its buffer.
-        queue.clear();
-        prefetch_bytes(queue.as_slices().0.as_ptr().cast(), queue.capacity().min(4) * size_of::<T>());
-    }
-}
-
 #[inline(always)]
-fn prefetch_bytes(start: *const u8, byte_count: usize) {
+pub(super) fn prefetch_bytes(start: *const u8, byte_count: usize) {
     for line_index in 0..byte_count.div_ceil(CACHE_LINE_BYTES) {
         prefetch_address(start.wrapping_add(line_index * CACHE_LINE_BYTES));
     }

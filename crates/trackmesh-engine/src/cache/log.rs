@@ -358,6 +358,12 @@ impl Log {
         self.newest.as_deref().inspect(|segment| segment.prefetch_tail(byte_count));
     }
 
+    /// Lists what appends of `byte_count` bytes access.
+    #[inline]
+    pub fn list_tail_memory(&self, list: &mut super::PrefetchList, byte_count: usize) {
+        self.newest.as_deref().inspect(|segment| segment.list_tail_memory(list, byte_count));
+    }
+
     pub fn iter_segments(&self) -> impl Iterator<Item = &Segment> {
         self.segments.iter().map(Deref::deref)
     }

@@ -353,6 +353,16 @@ impl Segment {
         self.buffer.prefetch(offset, byte_count.min(MAX_PREFETCH_BYTES), index);
     }
 
+    /// Lists what appends of `byte_count` bytes access.
+    #[inline]
+    pub(super) fn list_tail_memory(&self, list: &mut super::PrefetchList, byte_count: usize) {
+        let Contents { bytes, entries } = self.buffer.load_contents();
+        let free_bytes = self.buffer.capacity() - self.count_used_bytes();
+        list.add_value(self);
+        list.add_range(bytes.as_ptr_range().end.addr(), byte_count.min(free_bytes));
+        list.add_range(entries.as_ptr().addr() - 6 * ENTRY_BYTES, 7 * ENTRY_BYTES);
+    }
+
     #[inline]
     pub(super) fn can_append(&self, seq: Seq, record: &Record<'_>, arrival: Timestamp) -> bool {
         self.seqs().end == seq

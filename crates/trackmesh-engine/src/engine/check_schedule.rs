@@ -51,6 +51,15 @@ impl CheckSchedule {
         self.slots.entry(time).or_default().push(slot);
     }
 
+    /// Lists the first entry. A viewer has only one more.
+    #[inline]
+    pub fn list_hot_memory(&self, list: &mut crate::cache::PrefetchList) {
+        if let Some((time, slots)) = self.slots.first_key_value() {
+            list.add_range(std::ptr::from_ref(time).addr(), 6 * 64);
+            list.add_value(&**slots);
+        }
+    }
+
     pub fn get_next_time(&self) -> Option<Timestamp> {
         self.slots.first_key_value().map(|(time, _)| *time)
     }

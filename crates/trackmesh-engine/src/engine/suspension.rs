@@ -32,8 +32,13 @@ struct ClockReading {
 }
 
 impl<R: Role> Engine<R> {
-    pub fn prefetch_clock_readings(&self) {
-        self.clock_correction.readings.iter().take(2).for_each(crate::cache::prefetch);
+    /// Lists the engine's own allocations that input on the session in `slot` accesses.
+    #[inline]
+    pub fn list_hot_memory(&self, list: &mut crate::cache::PrefetchList, slot: Slot) {
+        self.node.sessions.list_hot_memory(list, slot);
+        self.node.context.timer_table.list_hot_memory(list);
+        self.check_schedule.list_hot_memory(list);
+        list.add_queue(&self.clock_correction.readings, 0);
     }
 
     /// Advances the clock if the relay in `slot`, whose clock is at `time_ms`, has run for longer than this process

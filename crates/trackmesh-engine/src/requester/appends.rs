@@ -1,6 +1,7 @@
 //! The short path for batches of chunks that continue their live streams. `store/append.rs` describes its two phases.
 
 use super::Requester;
+use crate::cache::PrefetchList;
 use crate::context::Context;
 use crate::store::{Append, Appender, EntryId, InboundChunk, TrackId, TrackStore};
 
@@ -66,6 +67,22 @@ impl Requester {
             })
         };
         chunks.iter().take_while(append_chunk).count()
+    }
+
+    /// Lists what the chunks of its active tracks access, if each track gets `tail_bytes`.
+    #[inline]
+    pub fn list_hot_memory(&self, list: &mut PrefetchList, store: &TrackStore, tail_bytes: usize) {
+        for inbound in self.iter_tracks().filter(|inbound| inbound.routes.has_active()) {
+            let track = &store[inbound.id];
+            list.add_value(inbound);
+            // The control bytes of a small hash table follow its entries.
+            self.aliases
+                .get(&inbound.alias)
+                .inspect(|entry| list.add_range(std::ptr::from_ref(*entry).addr(), 128));
+            list.add_value(track);
+            list.add_range(track.path.as_str().as_ptr().addr() - 16, 16 + track.path.as_str().len());
+            track.log.list_tail_memory(list, tail_bytes);
+        }
     }
 
     #[inline]

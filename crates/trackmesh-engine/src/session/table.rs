@@ -33,6 +33,13 @@ impl SessionTable {
         self.open_count > MAX_SPARSE_SESSIONS
     }
 
+    /// Lists the session in `slot`, and the way to it.
+    #[inline]
+    pub fn list_hot_memory(&self, list: &mut crate::cache::PrefetchList, slot: Slot) {
+        self.local.list_hot_memory(list, slot);
+        self.get(slot).and_then(|session| session.peer.as_deref()).inspect(|peer| list.add_value(*peer));
+    }
+
     pub fn len(&self) -> usize {
         self.open_count
     }

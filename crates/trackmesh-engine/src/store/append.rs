@@ -265,10 +265,15 @@ impl TrackStore {
         appends.len()
     }
 
-    /// Prefetches what the next append writes to, other than its track.
+    /// Lists what the next append writes to, other than its track.
     #[inline]
-    pub fn prefetch_appends(&mut self) {
-        crate::cache::prefetch_empty_queue(&mut self.writer.get_state().appends);
+    pub fn list_append_memory(&mut self, list: &mut crate::cache::PrefetchList) {
+        let appends = &mut self.writer.get_state().appends;
+        if appends.is_empty() {
+            // This moves the queue to the start of its buffer.
+            appends.clear();
+        }
+        list.add_queue(appends, 10);
     }
 
     /// Commits the oldest append, and returns it.

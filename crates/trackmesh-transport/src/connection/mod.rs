@@ -85,6 +85,16 @@ impl<S: NonBlockingSocket> Connection<S> {
         &self.socket
     }
 
+    /// Lists the memory that a read accesses, other than this struct.
+    pub fn list_hot_memory(&self, list: &mut trackmesh_engine::PrefetchList) {
+        list.add_value(&*self.state);
+    }
+
+    /// Replaces the socket by what `convert` makes of it.
+    pub fn convert_socket<T>(self, convert: impl FnOnce(S) -> io::Result<T>) -> io::Result<Connection<T>> {
+        Ok(Connection { socket: convert(self.socket)?, state: self.state })
+    }
+
     /// Returns the size of the next batch.
     pub fn get_batch_bytes(&self) -> usize {
         self.state.batch_size.get_bytes()
@@ -284,6 +294,6 @@ impl Connection {
 impl Connection<tokio::net::TcpStream> {
     /// Takes the socket out of the tokio runtime.
     pub fn into_std(self) -> io::Result<Connection> {
-        Ok(Connection { socket: self.socket.into_std()?, state: self.state })
+        self.convert_socket(tokio::net::TcpStream::into_std)
     }
 }

@@ -4,19 +4,21 @@
 //! the state machine behind the lock through which the application reaches it.
 
 mod dialler;
+mod reactor;
 mod reconnect;
 mod session;
 mod session_set;
 mod shared;
-mod timer;
 
+use std::future::poll_fn;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
-use dialler::Dialler;
+use reactor::TokioReactor;
+pub(crate) use reactor::{Reactor, ReactorSocket};
+pub(crate) use reconnect::Reconnector;
 pub(crate) use shared::{Shared, State};
-use trackmesh_client_core::{ClientConfig, CloseReason, Endpoint, Timestamp};
-use trackmesh_transport::read_clock;
+use trackmesh_client_core::{ClientConfig, CloseReason, Endpoint, PrefetchList, Timestamp};
 
 use crate::{ClientOptions, Error};
 
@@ -24,8 +26,8 @@ use crate::{ClientOptions, Error};
 pub(crate) trait Role: Send + 'static {
     fn get_endpoint(&mut self) -> &mut impl Endpoint;
 
-    /// Begins one step of the driver, whose state may have left the CPU cache.
-    fn prefetch_state(&mut self) {}
+    /// Adds the allocations that the next input will probably access to `list`.
+    fn list_hot_memory(&mut self, _list: &mut PrefetchList) {}
 
     /// Ends one step of the driver. Returns whether a waiting application may be able to continue.
     fn finish_step(&mut self, now: Timestamp) -> bool;
@@ -49,14 +51,9 @@ impl<R: Role> Driver<R> {
         options: ClientOptions,
         create_role: impl FnOnce(Timestamp, ClientConfig) -> R,
     ) -> Result<Self, Error> {
-        let create_dialler = |address| Dialler::new(address, options.tls.clone());
-        let relays = relays.into_iter().map(Into::into).map(create_dialler).collect::<Result<Vec<_>, _>>()?;
-        if relays.is_empty() {
-            return Err(Error::InvalidOptions("`relays` is empty".into()));
-        }
-        let config = options.build_config()?;
-        let driver = Self { shared: Arc::new(Shared::new(create_role(read_clock(), config))) };
-        tokio::spawn(reconnect::Reconnector::new(driver.shared.clone(), relays, &options.timers).run());
+        let mut reconnector = Reconnector::new(relays, &options, create_role, TokioReactor::new())?;
+        let driver = Self { shared: reconnector.shared.clone() };
+        tokio::spawn(poll_fn(move |context| reconnector.poll_driver(context)));
         driver.shared.wait_until(|state| state.has_connected.then_some(())).await?;
         Ok(driver)
     }

@@ -1,26 +1,30 @@
 //! The life of a driver task: it executes the dial policy, and runs the sessions that result.
 
-use std::convert::Infallible;
-use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 
 use trackmesh_client_core::dial::{DialPolicy, StopReason};
-use trackmesh_transport::{Connector, DialEvent};
+use trackmesh_client_core::{ClientConfig, Timestamp};
+use trackmesh_transport::{Connector, DialEvent, read_clock};
 
 use super::dialler::{Connection, Dialler};
+use super::reactor::Reactor;
 use super::session_set::{SessionSet, StepEvent};
 use super::{Role, Shared};
-use crate::{CloseReason, DialFailure, Error, Timers};
+use crate::{ClientOptions, CloseCode, CloseReason, DialFailure, Error};
 
-pub(super) struct Reconnector<R: Role> {
-    shared: Arc<Shared<R>>,
+pub(crate) struct Reconnector<R: Role, X: Reactor> {
+    pub shared: Arc<Shared<R>>,
     /// Indexed by the policy's targets.
     relays: Vec<Dialler>,
-    connector: Connector<Connection>,
-    sessions: SessionSet,
+    connector: Box<Connector<Connection>>,
+    /// A copy of the state of `connector`, which most steps do not load.
+    is_stopped: bool,
+    pub sessions: SessionSet<X>,
     /// Whether an attempt waits until the client reads its input again.
     awaits_input: bool,
+    /// The terminal error, while the sessions shut down.
+    error: Option<Box<Error>>,
 }
 
 enum TaskEvent {
@@ -29,72 +33,96 @@ enum TaskEvent {
     InputResumed,
 }
 
-impl<R: Role> Reconnector<R> {
-    pub fn new(shared: Arc<Shared<R>>, relays: Vec<Dialler>, timers: &Timers) -> Self {
-        let connector = Connector::new(DialPolicy::for_client(relays.len(), timers, super::generate_seed()));
-        Self { shared, relays, connector, sessions: SessionSet::new(), awaits_input: false }
+impl<R: Role, X: Reactor> Reconnector<R, X> {
+    /// It must be called within a tokio runtime, and so must [`Self::poll_driver`].
+    pub fn new(
+        relays: impl IntoIterator<Item = impl Into<String>>,
+        options: &ClientOptions,
+        create_role: impl FnOnce(Timestamp, ClientConfig) -> R,
+        reactor: X,
+    ) -> Result<Self, Error> {
+        let create_dialler = |address| Dialler::new(address, options.tls.clone());
+        let relays = relays.into_iter().map(Into::into).map(create_dialler).collect::<Result<Vec<_>, _>>()?;
+        if relays.is_empty() {
+            return Err(Error::InvalidOptions("`relays` is empty".into()));
+        }
+        let shared = Arc::new(Shared::new(create_role(read_clock(), options.build_config()?)));
+        let policy = DialPolicy::for_client(relays.len(), &options.timers, super::generate_seed());
+        let (connector, sessions) = (Box::new(Connector::new(policy)), SessionSet::new(reactor));
+        Ok(Self { shared, relays, connector, is_stopped: false, sessions, awaits_input: false, error: None })
     }
 
-    pub async fn run(mut self) {
-        let Err(error) = self.run_sessions().await;
-        // The application may exit as soon as it has the error.
-        self.sessions.close_all(&self.shared).await;
-        self.shared.lock().terminal_error = Some(error);
-    }
-
-    async fn run_sessions(&mut self) -> Result<Infallible, Error> {
-        loop {
-            match self.receive_event().await {
-                TaskEvent::Dial(DialEvent::Connected { target, stream }) => {
-                    self.sessions.open_session(&self.shared, target, self.relays.len(), stream)
-                }
-                TaskEvent::Dial(DialEvent::Failed) => {
-                    let error = self.take_dial_error();
-                    tracing::debug!(%error, "reconnect failed");
-                }
-                TaskEvent::Dial(DialEvent::Await(_)) => self.awaits_input = true,
-                TaskEvent::Dial(DialEvent::Stopped(StopReason::Unreachable)) => {
-                    return Err(self.take_dial_error());
-                }
-                TaskEvent::Dial(DialEvent::Stopped(StopReason::Refused(reason))) => {
-                    return Err(Error::Refused(reason));
-                }
-                TaskEvent::Step(StepEvent::Established { target }) => {
-                    self.connector.handle_established(target);
-                    let mut state = self.shared.lock();
-                    state.has_connected = true;
-                    self.shared.unlock_and_wake_application(state);
-                }
-                TaskEvent::Step(StepEvent::Closed { target, reason, was_established, is_standby }) => {
-                    self.handle_close(target, reason, was_established, is_standby)
-                }
-                TaskEvent::Step(StepEvent::CloseRequested) => return Err(Error::Closed),
-                TaskEvent::InputResumed => {
-                    self.awaits_input = false;
-                    self.connector.handle_precondition_met();
-                }
+    /// Is ready once the client has ended, and its terminal error is set. It must then not be polled again.
+    pub fn poll_driver(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        while self.error.is_none() {
+            let event = ready!(self.poll_event(context));
+            self.error = self.handle_event(event).err().map(Box::new);
+            self.is_stopped = self.connector.is_stopped();
+            if self.error.is_some() {
+                self.sessions.close_all(&self.shared);
             }
         }
+        // The application may exit as soon as it has the error.
+        ready!(self.sessions.poll_shutdowns(context));
+        self.shared.lock().terminal_error = self.error.take().map(|error| *error);
+        Poll::Ready(())
+    }
+
+    fn handle_event(&mut self, event: TaskEvent) -> Result<(), Error> {
+        match event {
+            TaskEvent::Dial(DialEvent::Connected { target, stream }) => {
+                if let Err(error) =
+                    self.sessions.open_session(&self.shared, target, self.relays.len(), stream)
+                {
+                    let reason = CloseReason::new(CloseCode::ConnectionLost, error.to_string());
+                    self.handle_close(target, reason, false, true);
+                }
+            }
+            TaskEvent::Dial(DialEvent::Failed) => {
+                let error = self.take_dial_error();
+                tracing::debug!(%error, "reconnect failed");
+            }
+            TaskEvent::Dial(DialEvent::Await(_)) => self.awaits_input = true,
+            TaskEvent::Dial(DialEvent::Stopped(StopReason::Unreachable)) => {
+                return Err(self.take_dial_error());
+            }
+            TaskEvent::Dial(DialEvent::Stopped(StopReason::Refused(reason))) => {
+                return Err(Error::Refused(reason));
+            }
+            TaskEvent::Step(StepEvent::Established { target }) => {
+                self.connector.handle_established(target);
+                let mut state = self.shared.lock();
+                state.has_connected = true;
+                self.shared.unlock_and_wake_application(state);
+            }
+            TaskEvent::Step(StepEvent::Closed { target, reason, was_established, is_standby }) => {
+                self.handle_close(target, reason, was_established, is_standby)
+            }
+            TaskEvent::Step(StepEvent::CloseRequested) => return Err(Error::Closed),
+            TaskEvent::InputResumed => {
+                self.awaits_input = false;
+                self.connector.handle_precondition_met();
+            }
+        }
+        Ok(())
     }
 
     /// Runs the sessions and the timers until there is an event.
-    async fn receive_event(&mut self) -> TaskEvent {
-        let (is_dialling, is_stopped) =
-            (self.sessions.len() < self.relays.len(), self.connector.is_stopped());
-        let mut dial_event = std::pin::pin!(
-            self.connector.receive_event(|target| self.relays[target].clone().open_connection())
-        );
-        poll_fn(|context| {
-            if !is_stopped && let Poll::Ready(event) = self.sessions.poll_event(context, &self.shared) {
-                return Poll::Ready(TaskEvent::Step(event));
-            }
-            // The step has registered this task's waker, so taking a batch of events wakes it.
-            if self.awaits_input && !is_stopped && !self.shared.lock().role.is_input_paused() {
-                return Poll::Ready(TaskEvent::InputResumed);
-            }
-            if is_dialling { dial_event.as_mut().poll(context).map(TaskEvent::Dial) } else { Poll::Pending }
-        })
-        .await
+    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<TaskEvent> {
+        if !self.is_stopped
+            && let Poll::Ready(event) = self.sessions.poll_event(context, &self.shared)
+        {
+            return Poll::Ready(TaskEvent::Step(event));
+        }
+        // The step has registered this task's waker, so taking a batch of events wakes it.
+        if self.awaits_input && !self.is_stopped && !self.shared.lock().role.is_input_paused() {
+            return Poll::Ready(TaskEvent::InputResumed);
+        }
+        if self.sessions.len() == self.relays.len() {
+            return Poll::Pending;
+        }
+        let connect = |target: usize| self.relays[target].clone().open_connection();
+        self.connector.poll_event(context, connect).map(TaskEvent::Dial)
     }
 
     fn handle_close(&mut self, target: usize, reason: CloseReason, was_established: bool, is_standby: bool) {
@@ -120,7 +148,7 @@ impl<R: Role> Reconnector<R> {
 }
 
 /// Releases waiting callers however the task ends, the shutdown of its runtime included.
-impl<R: Role> Drop for Reconnector<R> {
+impl<R: Role, X: Reactor> Drop for Reconnector<R, X> {
     fn drop(&mut self) {
         let mut state = self.shared.lock();
         state.terminal_error.get_or_insert(Error::Closed);

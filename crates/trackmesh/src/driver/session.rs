@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use trackmesh_client_core::{CloseCode, CloseReason, Endpoint, OutputStatus, SessionId, Timestamp};
-use trackmesh_transport::{ReadStatus, read_clock};
+use trackmesh_transport::{Connection, ReadStatus, read_clock};
 
-use super::dialler::Connection;
+use super::reactor::ReactorSocket;
 use super::shared::State;
 use super::{Role, Shared};
 
@@ -20,11 +20,11 @@ const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
 /// on the thread reuses it while it is in the CPU cache.
 const MIN_OUTPUT_BYTES: usize = 512;
 
-pub(super) struct Session {
+pub(super) struct Session<S> {
     pub id: SessionId,
     /// The index of its relay in the dial policy.
     pub target: usize,
-    connection: Connection,
+    pub connection: Connection<S>,
     /// A batch that is encoded and not yet written.
     output: Vec<u8>,
     /// A copy of the connection's state, which is in another allocation.
@@ -33,12 +33,25 @@ pub(super) struct Session {
     /// The first read does not wait for readiness, because the handshake may have read input.
     has_read: bool,
     has_had_input: bool,
+    /// Whether the last call of `read_input` found any.
+    pub has_new_input: bool,
 }
 
-impl Session {
-    pub fn new(id: SessionId, target: usize, connection: Connection) -> Self {
-        let (output, is_blocked, has_more_output, has_read, has_had_input) = Default::default();
-        Self { id, target, connection, output, is_blocked, has_more_output, has_read, has_had_input }
+impl<S: ReactorSocket> Session<S> {
+    pub fn new(id: SessionId, target: usize, connection: Connection<S>) -> Self {
+        let (output, is_blocked, has_more_output, has_read, has_had_input, has_new_input) =
+            Default::default();
+        Self {
+            id,
+            target,
+            connection,
+            output,
+            is_blocked,
+            has_more_output,
+            has_read,
+            has_had_input,
+            has_new_input,
+        }
     }
 
     /// Passes available input to the state machine. Unless it returns `Full`, further input wakes the task.
@@ -50,17 +63,18 @@ impl Session {
         ignores_readiness: bool,
     ) -> ReadStatus {
         let is_ready = !std::mem::replace(&mut self.has_read, true) || self.is_readable(context);
+        self.has_new_input = false;
         if !(is_ready || ignores_readiness) {
             return ReadStatus::Empty;
         }
-        let (mut is_alert, mut has_input) = (false, false);
+        let mut is_alert = false;
         let handle_input = |input: &[u8]| {
             is_alert =
                 !std::mem::replace(&mut self.has_had_input, true) && input.starts_with(&TLS_ALERT_PREFIX);
             if !is_alert {
                 // Reading the clock under the lock keeps it monotonic across threads.
                 shared.lock().role.get_endpoint().handle_input(read_clock(), self.id, input);
-                has_input = true;
+                self.has_new_input = true;
             }
         };
         let result = if is_ready {
@@ -76,7 +90,7 @@ impl Session {
             Err(error) => error.to_string(),
             Ok(ReadStatus::Full) => return ReadStatus::Full,
             Ok(_) if self.is_readable(context) => return ReadStatus::Full,
-            Ok(_) => return if has_input { ReadStatus::Partial } else { ReadStatus::Empty },
+            Ok(_) => return if self.has_new_input { ReadStatus::Partial } else { ReadStatus::Empty },
         };
         let reason = CloseReason::new(CloseCode::ConnectionLost, detail);
         shared.lock().role.get_endpoint().close_session(read_clock(), self.id, reason);
@@ -85,7 +99,7 @@ impl Session {
 
     /// If it returns false, readiness wakes the task.
     pub fn is_readable(&self, context: &mut Context<'_>) -> bool {
-        self.connection.get_socket().poll_read_ready(context).is_ready()
+        self.connection.get_socket().is_readable(context)
     }
 
     /// Encodes a batch if one is due, and the socket has accepted the last.
@@ -123,7 +137,7 @@ impl Session {
                 self.output = Vec::new();
             }
         }
-        while self.is_blocked && self.connection.get_socket().poll_write_ready(context).is_ready() {
+        while self.is_blocked && self.connection.get_socket().is_writable(context) {
             self.connection.write(&[]);
             self.is_blocked = self.connection.is_blocked();
         }

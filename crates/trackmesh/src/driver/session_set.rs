@@ -1,29 +1,32 @@
 //! One step of the state machine and all its connections, in the call order of [`Endpoint`].
 
-use std::task::{Context, Poll};
+use std::io;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use tokio::task::JoinSet;
-use trackmesh_client_core::{Endpoint, SessionEvent, SessionId, SessionOptions, Timestamp};
+use trackmesh_client_core::{Endpoint, PrefetchList, SessionEvent, SessionId, SessionOptions, Timestamp};
 use trackmesh_transport::{ReadStatus, is_thread_saturated, read_clock, report_cpu_saturation};
 
 use super::dialler::Connection;
+use super::reactor::Reactor;
 use super::session::Session;
 use super::shared::State;
-use super::timer::Timer;
 use super::{Role, Shared};
 use crate::{CloseCode, CloseReason};
 
 /// Exceeds the interval of heartbeats, and is well below the silence that makes a session unusable.
 const MAX_READ_INTERVAL: Duration = Duration::from_millis(400);
 
-pub(super) struct SessionSet {
+pub(crate) struct SessionSet<X: Reactor> {
     /// A relay and one fallback need no allocation of their own, which each step would have to load.
-    sessions: SmallVec<[Session; 2]>,
+    sessions: SmallVec<[Session<X::Socket>; 2]>,
     /// The connections of closed sessions, which are delivering `CLOSE`.
     shutdowns: JoinSet<()>,
-    timer: Timer,
+    pub reactor: X,
+    /// What the last step with input accessed.
+    pub hot_memory: PrefetchList,
     /// When a socket was last read.
     read_at: Timestamp,
 }
@@ -34,12 +37,13 @@ pub(super) enum StepEvent {
     CloseRequested,
 }
 
-impl SessionSet {
-    pub fn new() -> Self {
+impl<X: Reactor> SessionSet<X> {
+    pub fn new(reactor: X) -> Self {
         Self {
             sessions: SmallVec::new(),
             shutdowns: JoinSet::new(),
-            timer: Timer::new(),
+            reactor,
+            hot_memory: PrefetchList::default(),
             read_at: Timestamp::ZERO,
         }
     }
@@ -48,13 +52,18 @@ impl SessionSet {
         self.sessions.len()
     }
 
-    pub fn open_session<R: Role>(
+    pub fn find_socket(&self, target: usize) -> Option<&X::Socket> {
+        Some(self.sessions.iter().find(|session| session.target == target)?.connection.get_socket())
+    }
+
+    pub(super) fn open_session<R: Role>(
         &mut self,
         shared: &Shared<R>,
         target: usize,
         relay_count: usize,
         connection: Connection,
-    ) {
+    ) -> io::Result<()> {
+        let connection = connection.convert_socket(|socket| self.reactor.register_socket(socket, target))?;
         let options = SessionOptions {
             is_dialler: true,
             relay_index: target,
@@ -63,16 +72,21 @@ impl SessionSet {
         };
         let id = shared.update(|state, now| state.role.get_endpoint().open_session(now, options));
         self.sessions.push(Session::new(id, target, connection));
+        Ok(())
     }
 
     /// Either reads one batch from each session or runs the timers, with a write before and after. Then it
     /// yields, so that the application gets the events.
-    pub fn poll_event<R: Role>(&mut self, context: &mut Context<'_>, shared: &Shared<R>) -> Poll<StepEvent> {
+    pub(super) fn poll_event<R: Role>(
+        &mut self,
+        context: &mut Context<'_>,
+        shared: &Shared<R>,
+    ) -> Poll<StepEvent> {
         let has_input = self.sessions.iter().any(|session| session.is_readable(context));
-        let mut state = shared.lock();
-        if has_input {
-            state.role.prefetch_state();
+        if has_input && !X::PREFETCHES_MEMORY {
+            self.hot_memory.prefetch_ranges();
         }
+        let mut state = shared.lock();
         let now = read_clock();
         report_cpu_saturation(state.role.get_endpoint(), now);
         let should_read = !(state.role.is_input_paused() || state.is_timeout_due);
@@ -108,20 +122,24 @@ impl SessionSet {
         }
         let mut has_more_work =
             read_status == ReadStatus::Full || !(should_read || state.role.is_input_paused());
+        if has_input {
+            self.hot_memory.clear();
+            self.hot_memory.add_value(shared);
+            for session in self.sessions.iter().filter(|session| session.has_new_input) {
+                session.connection.list_hot_memory(&mut self.hot_memory);
+            }
+            state.role.list_hot_memory(&mut self.hot_memory);
+        }
         let deadline = shared.finish_step(state, now, context);
-        self.timer.schedule_wake(context, now, deadline);
-
         for session in &mut self.sessions {
             has_more_work |= session.flush_new_output(context);
         }
-        if has_more_work {
-            context.waker().wake_by_ref();
-        }
+        self.reactor.schedule_wake(context, now, if has_more_work { now } else { deadline });
         event.map_or(Poll::Pending, Poll::Ready)
     }
 
-    /// Closes every session, and waits until each `CLOSE` is delivered or has timed out.
-    pub async fn close_all<R: Role>(&mut self, shared: &Shared<R>) {
+    /// Closes every session. [`Self::poll_shutdowns`] must follow.
+    pub fn close_all<R: Role>(&mut self, shared: &Shared<R>) {
         shared.update(|state, now| {
             for session in &self.sessions {
                 let reason = CloseReason::new(CloseCode::Shutdown, "the client closed");
@@ -129,7 +147,12 @@ impl SessionSet {
             }
             while self.take_event(state).is_some() {}
         });
-        while self.shutdowns.join_next().await.is_some() {}
+    }
+
+    /// Is ready once each `CLOSE` is delivered or has timed out.
+    pub fn poll_shutdowns(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        while ready!(self.shutdowns.poll_join_next(context)).is_some() {}
+        Poll::Ready(())
     }
 
     fn encode_output<R: Role>(&mut self, state: &mut State<R>, now: Timestamp) {

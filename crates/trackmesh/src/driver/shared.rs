@@ -20,7 +20,7 @@ pub(crate) struct State<R> {
     pub role: R,
     /// Set when the driver task ends.
     pub terminal_error: Option<Error>,
-    pub(super) has_connected: bool,
+    pub has_connected: bool,
     pub(super) is_close_requested: bool,
     /// The sessions that `poll_writable` has returned, and for which `poll_output` has not yet reported `Idle`.
     pub(super) writable: Vec<SessionId>,
@@ -130,7 +130,7 @@ impl<R: Role> Shared<R> {
         context: &Context<'_>,
     ) -> Timestamp {
         let has_progress = state.role.finish_step(now);
-        // The driver is a spawned task, so its waker never changes.
+        // The driver is a spawned task or a member of a group, so its waker never changes.
         state.driver_waker.get_or_insert_with(|| context.waker().clone());
         let deadline = state.role.get_endpoint().poll_timeout();
         (state.deadline, state.is_timeout_due) = (deadline, deadline <= now);
@@ -152,7 +152,7 @@ impl<R: Role> Shared<R> {
         }
     }
 
-    pub(super) fn request_close(&self) {
+    pub fn request_close(&self) {
         let mut state = self.lock();
         state.is_close_requested = true;
         Self::unlock_and_wake_driver(state);

@@ -20,7 +20,17 @@ use crate::wire::Predecessor;
 use crate::wire::RecordKind;
 use crate::wire::TrackMessage;
 
+/// The chunks of this many tracks may alternate, and each track is still visited once for all of them.
+const MAX_MERGED_TRACK_COUNT: usize = 4;
+
 impl InboundTracks {
+    /// Returns how many of the leading `chunks` belong to paths with a single epoch.
+    #[inline]
+    pub fn count_single_epoch_chunks(&self, chunks: &[InboundChunk<'_>]) -> usize {
+        let has_single_epoch = |id| self.store.get(id).is_some_and(|track| track.path_id.is_none());
+        chunks.iter().take_while(|chunk| chunk.route.is_some_and(|(id, _)| has_single_epoch(id))).count()
+    }
+
     /// Cuts the interest set in force on a session to `grant`, as its relay has done.
     pub fn apply_grant(
         &mut self,
@@ -86,7 +96,11 @@ impl InboundTracks {
         let count = requester.append_chunks(self.store.start_appends(context.now, slot), chunks);
         while let Some(append) = self.store.commit_append(context.now) {
             requester.commit_append(context, &self.store, &append);
-            self.events.push_back(FeedEvent::TrackReadable(append.id));
+            let is_reported =
+                |event: &FeedEvent| matches!(event, FeedEvent::TrackReadable(id) if *id == append.id);
+            if !self.events.iter().rev().take(MAX_MERGED_TRACK_COUNT).any(is_reported) {
+                self.events.push_back(FeedEvent::TrackReadable(append.id));
+            }
         }
         count
     }

@@ -251,9 +251,9 @@ impl Consumer for Subscriber {
 
 impl Subscriber {
     #[inline]
-    pub fn prefetch_subscriptions(&self) {
+    pub fn list_hot_memory(&self, list: &mut crate::cache::PrefetchList) {
         if self.subscriptions.len() <= MAX_PREFETCHED_TRACK_COUNT {
-            self.subscriptions.values().for_each(crate::cache::prefetch);
+            self.subscriptions.values().for_each(|subscription| list.add_value(subscription));
         }
     }
 

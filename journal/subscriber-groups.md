@@ -1,0 +1,3 @@
+# Thousands of subscribers on a thread
+
+Measurements follow.
