@@ -6,3 +6,4 @@
 - **Fix.** A relay's `HELLO` has `reports_drains` for clients too. A publisher forgets its outages while it has a working session with a relay that lacks it.
 - **Cost.** With such an origin, an outage that spans the move is not detected, as in 0.4.0.
 - **Test.** `flush_reports::unanswered_outage_is_a_loss_only_at_a_fallback_that_can_answer`, which fails without the fix, and `e2e/cases/run.sh 829`, which needs the executable of 0.4.0.
+- **Since then.** The rule, its half of that test and the script went with the support for 0.4.0.

@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::limits::PADDING_BYTES;
 use crate::slot::Slot;
 use crate::statistics::Counter;
+use crate::wire::ProbePurpose;
 use crate::wire::{Query, QueryBody};
 use crate::{OriginId, Scope, SessionId};
 
@@ -87,9 +88,8 @@ struct Probe {
 }
 
 impl Prober {
-    /// Returns a prober whose queries have the ids after `query_id`.
-    pub fn with_query_id(query_id: u64) -> Self {
-        Self { query_id, ..Self::default() }
+    pub fn new(purpose: ProbePurpose) -> Self {
+        Self { query_id: purpose as u64, ..Self::default() }
     }
 
     pub fn is_probe_due(&self, now: Timestamp) -> bool {

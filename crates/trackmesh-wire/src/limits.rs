@@ -42,9 +42,6 @@ pub const PADDING_BYTES: usize = 2048;
 pub const MAX_PROBE_ROUTE_LENGTH: usize = 8;
 /// The `SEEK`s and probes per second that a client may send, whatever its number of tracks.
 pub const MIN_CLIENT_QUERY_RATE: usize = 64;
-/// A client's `SEEK`s from this `query_id` on are for its application's fetches, and have an allowance of their own.
-/// The ids of other queries are times with an offset, which stay below it.
-pub const FIRST_FETCH_QUERY_ID: u64 = 1 << 62;
 
 /// Bounds the tombstones of an origin, and the ended tracks that a publisher keeps while it has no relay.
 pub const MAX_TOMBSTONES: usize = 65_536;

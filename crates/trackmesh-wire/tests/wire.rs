@@ -278,12 +278,6 @@ fn encodes_queries() {
         ),
         (QueryBody::LongOutage { age: AGE }, b"\x7b\x13", b"\x64"),
         (QueryBody::Outage(outage), b"\x6f\x1a", b"\x02/a\x02r1\x01\x64"),
-        (QueryBody::Absence { relay_id: "r1".into(), prefix: None }, b"\x47\x15", b"\x02r1"),
-        (
-            QueryBody::Absence { relay_id: "r1".into(), prefix: Some(path.clone()) },
-            b"\x47\x18",
-            b"\x02r1\x02/a",
-        ),
         (
             QueryBody::Tombstones { entries, next_cursor: 3, complete_age: 2 * AGE },
             b"\x45\x24",

@@ -103,10 +103,6 @@ impl Publisher {
         let (now, retention) = (node.now(), node.timers().retention);
         let slots =
             Vec::from_iter(self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working()));
-        // An origin before 0.5.0 never answers, so its `CONFIRM` has to decide alone.
-        if slots.iter().any(|slot| !node.sessions[*slot].get_peer().reports_drains) {
-            self.deliveries.outages.clear();
-        }
         self.deliveries.outages.retain(|(relay_id, is_isolation), outage| {
             // An origin that bridges the outage has had time to answer, even if the cache is small.
             let is_expired = now >= (outage.started_at + retention).max(outage.reported_at + retention / 5)

@@ -8,9 +8,9 @@ use super::event::{Event, Frame};
 use super::inbound_tracks::InboundTracks;
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::limits::FIRST_FETCH_QUERY_ID;
 use crate::store::TrackId;
 use crate::timer::Timer;
+use crate::wire::SeekId;
 use crate::wire::{Query, QueryBody, RecordKind, SeekTarget};
 use crate::{Epoch, GapReason, Path, Prefix, PrefixSet, Scope, Seq, Timestamp};
 
@@ -151,8 +151,8 @@ impl GroupFetches {
         answer: &Query,
         events: &mut VecDeque<Event>,
     ) {
-        let (QueryBody::Position { path, epoch, start, is_retained, end_seq }, Some(number)) =
-            (&answer.body, answer.query_id.checked_sub(FIRST_FETCH_QUERY_ID))
+        let (QueryBody::Position { path, epoch, start, is_retained, end_seq }, SeekId::Fetch { number }) =
+            (&answer.body, answer.query_id.into())
         else {
             return;
         };
@@ -284,7 +284,7 @@ impl GroupFetch {
         for (index, target) in groups.map(|index| (index, SeekTarget::Group(self.groups[index]))).chain(age) {
             let Some(slot) = inbound_tracks.find_supplier(id) else { break };
             let body = QueryBody::Seek { path: self.path.clone(), epoch: self.epoch, target };
-            let query_id = FIRST_FETCH_QUERY_ID + QUERY_COUNT * fetch_id + index as u64;
+            let query_id = SeekId::Fetch { number: QUERY_COUNT * fetch_id + index as u64 }.into();
             context.try_send_message(slot, Query::new(query_id, Scope::ANY, body).into());
         }
         Ok(false)

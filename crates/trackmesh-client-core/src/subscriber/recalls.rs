@@ -141,8 +141,7 @@ impl Recalls {
         {
             let last_round_trip = session.detector.get_last_round_trip();
             let absence = absence.filter(|Range { start, end }| {
-                // The relay answers at once. After a long absence the origins may add a gap, and a relay
-                // before 0.5.0 marks no last page.
+                // The relay answers at once. After a long absence the origins may add a gap.
                 let timeout = context.timers.retention / 2;
                 last_round_trip <= if *start + timeout < *end { *end + timeout } else { *end }
             });

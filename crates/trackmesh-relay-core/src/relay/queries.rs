@@ -11,7 +11,7 @@ use crate::Timers;
 use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
-use crate::limits::{FIRST_FETCH_QUERY_ID, MAX_QUERY_HOPS, MIN_CLIENT_QUERY_RATE};
+use crate::limits::{MAX_QUERY_HOPS, MIN_CLIENT_QUERY_RATE};
 use crate::node::Node;
 use crate::relay::inbound_state::SelectedRoute;
 use crate::relay::local_tracks::LocalState;
@@ -23,6 +23,7 @@ use crate::store::{Track, TrackId};
 use crate::wire::Chunk;
 use crate::wire::Query;
 use crate::wire::QueryBody;
+use crate::wire::SeekId;
 use crate::wire::SeekTarget;
 use crate::wire::SessionMessage;
 use crate::wire::Tombstone;
@@ -220,8 +221,6 @@ impl Relay {
                 }
                 inbound_state.find_upstream_slot(query.scope)
             }
-            // Relays before 0.5.0 send it.
-            (QueryBody::Absence { .. }, PeerKind::Relay) => return Ok(()),
             (QueryBody::Tombstones { entries, next_cursor, .. }, PeerKind::Publisher) => {
                 self.origin_tracks.expired_publishers.check_session(slot)?;
                 self.import_tombstones(node, slot, entries, *next_cursor);
@@ -344,9 +343,7 @@ impl Relay {
     fn try_spend_allowance(&mut self, now: Timestamp, session: SessionId, query: &Query) -> bool {
         let track_count = self.forwarder.get_fan_out()[session.into()].count_cursors();
         let allowances = self.seek_allowances.entry(session).or_default();
-        // The fetches of a client before 0.5.0 have lower ids, and seek only groups.
-        let is_fetch = query.query_id >= FIRST_FETCH_QUERY_ID
-            || matches!(query.body, QueryBody::Seek { target: SeekTarget::Group(_), .. });
+        let is_fetch = matches!(query.query_id.into(), SeekId::Fetch { .. });
         match is_fetch {
             true => allowances.fetches.try_spend(now, track_count.max(MIN_FETCH_TRACK_COUNT)),
             false => allowances.delivery.try_spend(now, track_count),

@@ -343,50 +343,42 @@ fn relay_that_stops_as_its_last_viewer_leaves_fails_no_flush() {
     });
 }
 
-/// A fallback without `reports_drains` is older than `OUTAGE`, so its silence says nothing.
 #[test]
-fn unanswered_outage_is_a_loss_only_at_a_fallback_that_can_answer() {
-    for reports_drains in [false, true] {
-        let send = |core: &mut PublisherCore, now, session, message: SessionMessage| {
-            let mut input = Vec::new();
-            message.encode(&mut input);
-            core.handle_input(now, session, &input);
-        };
-        let open_session = |core: &mut PublisherCore, now, origin, reports_drains| {
-            let session =
-                core.open_session(now, SessionOptions { is_dialler: true, ..SessionOptions::default() });
-            let hello = Hello {
-                origin: Some(OriginId(origin)),
-                reports_drains,
-                ..Hello::new(PeerKind::Relay, "relay")
-            };
-            send(core, now, session, SessionMessage::Hello(hello.into()));
-            session
-        };
-        let mut now = Timestamp::ZERO;
-        let core = &mut PublisherCore::new(now, ClientConfig::default(), 1);
-        let (origin, track) =
-            (open_session(core, now, 1, true), core.create_track(now, parse_path(CAMERA)).unwrap());
-        let outage = Outage {
-            prefix: parse_path(CAMERA),
-            relay_id: "hub".into(),
-            is_isolation: false,
-            age: Some(Duration::ZERO),
-        };
-        send(core, now, origin, Query::new(0, Scope::ANY, QueryBody::Outage(outage)).into());
-        core.close_session(now, origin, CloseReason::new(CloseCode::ConnectionLost, ""));
-        let (fallback, mut output) = (open_session(core, now, 2, reports_drains), Vec::new());
-        for _ in 0..200 {
-            now = now + millis(100);
-            core.write_frame(now, track, true, &[0; 100]).unwrap();
-            core.handle_timeout(now);
-            while core.poll_writable(now).is_some() {
-                core.poll_output(now, fallback, &mut output, 1 << 20);
-            }
-            send(core, now, fallback, SessionMessage::Ack { bytes_read: output.len() as u64 });
+fn outage_that_the_fallback_does_not_answer_is_a_loss() {
+    let send = |core: &mut PublisherCore, now, session, message: SessionMessage| {
+        let mut input = Vec::new();
+        message.encode(&mut input);
+        core.handle_input(now, session, &input);
+    };
+    let open_session = |core: &mut PublisherCore, now, origin| {
+        let session =
+            core.open_session(now, SessionOptions { is_dialler: true, ..SessionOptions::default() });
+        let hello = Hello { origin: Some(OriginId(origin)), ..Hello::new(PeerKind::Relay, "relay") };
+        send(core, now, session, SessionMessage::Hello(hello.into()));
+        session
+    };
+    let mut now = Timestamp::ZERO;
+    let core = &mut PublisherCore::new(now, ClientConfig::default(), 1);
+    let (origin, track) = (open_session(core, now, 1), core.create_track(now, parse_path(CAMERA)).unwrap());
+    let outage = Outage {
+        prefix: parse_path(CAMERA),
+        relay_id: "hub".into(),
+        is_isolation: false,
+        age: Some(Duration::ZERO),
+    };
+    send(core, now, origin, Query::new(0, Scope::ANY, QueryBody::Outage(outage)).into());
+    core.close_session(now, origin, CloseReason::new(CloseCode::ConnectionLost, ""));
+    let (fallback, mut output) = (open_session(core, now, 2), Vec::new());
+    for _ in 0..200 {
+        now = now + millis(100);
+        core.write_frame(now, track, true, &[0; 100]).unwrap();
+        core.handle_timeout(now);
+        while core.poll_writable(now).is_some() {
+            core.poll_output(now, fallback, &mut output, 1 << 20);
         }
-        assert_eq!(core.has_lost_records(), reports_drains);
+        send(core, now, fallback, SessionMessage::Ack { bytes_read: output.len() as u64 });
     }
+    assert!(core.has_lost_records());
 }
 
 /// Returns a chain's relays and clients. Another edge of its origin has a subscriber too, so no outage is reported.

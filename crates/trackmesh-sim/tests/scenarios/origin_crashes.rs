@@ -156,7 +156,7 @@ fn power_loss_is_indistinguishable_from_a_partition_that_loses_a_clip() {
     assert_eq!(without_loss, with_loss);
 }
 
-/// Only a neighbour can report a drain. One before 0.5.0 sends `ORIGIN_STOP` alone, and passes `ORIGIN_RESET` on.
+/// Only a neighbour can report a drain. Neither `ORIGIN_STOP` nor the retired type 0x56 does.
 #[test]
 fn only_a_relay_can_prevent_the_gap_of_a_lost_origin() {
     let cases = iproduct!([PeerKind::Relay, PeerKind::Publisher, PeerKind::Subscriber], 0..3);
@@ -178,7 +178,7 @@ fn only_a_relay_can_prevent_the_gap_of_a_lost_origin() {
         add_raw_peer(world, mesh.fallback, output.concat());
         world.run_for(seconds(1));
         world.restart_node(mesh.origin);
-        check_gaps(world, &[(mesh.subscriber, kind != PeerKind::Relay || message_index == 0)])
+        check_gaps(world, &[(mesh.subscriber, kind != PeerKind::Relay || message_index != 1)])
     });
 }
 

@@ -167,8 +167,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         | MessageType::Padding
         | MessageType::Delivery
         | MessageType::Outage
-        | MessageType::LongOutage
-        | MessageType::Absence => {
+        | MessageType::LongOutage => {
             Message::Session(SessionMessage::Query(Query::decode(message_type, reader)?.into()))
         }
         MessageType::PrefixGap => Message::Session(SessionMessage::PrefixGap {

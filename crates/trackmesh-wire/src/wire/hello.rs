@@ -48,7 +48,7 @@ pub struct Hello {
     pub partition: Option<OriginId>,
     /// The prefixes that a relay accepts from a client, if it accepts them in the classes of shares too (L8).
     pub max_share_prefixes: Option<u64>,
-    /// Whether a relay sends `ORIGIN_DRAIN` (D12) and answers `OUTAGE` (D9), as each does from 0.5.0.
+    /// Set by every relay, and read only by 0.5.0, which otherwise expects no `ORIGIN_DRAIN` and no answer to `OUTAGE`.
     pub reports_drains: bool,
     /// Whether a client handles `TOKEN_REFUSED`, as each does from 0.5.0.
     pub accepts_token_refusal: bool,

@@ -48,13 +48,12 @@ pub(super) enum MessageType {
     Recall = 0x44,
     Tombstones = 0x45,
     PrefixGap = 0x46,
-    Absence = 0x47,
     Overload = 0x4c,
     Clock = 0x48,
     Rate = 0x49,
     OriginStop = 0x4d,
     Expiry = 0x4e,
-    // Peers before 0.5.0 send 0x55 and 0x56, which must not be reused.
+    // Peers before 0.5.0 send 0x47, 0x55 and 0x56, which must not be reused.
     OriginDrain = 0x5c,
     RelayCrash = 0x5d,
     LastPartition = 0x57,

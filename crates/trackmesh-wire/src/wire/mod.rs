@@ -10,6 +10,7 @@ mod hello;
 mod message;
 mod parameters;
 mod query;
+mod query_id;
 mod record;
 
 pub use announce::AnnounceRef;
@@ -25,6 +26,7 @@ pub use message::{
 };
 pub use parameters::Parameters;
 pub use query::{DeliveryState, Outage, PastStall, Query, QueryBody, SeekTarget, Tombstone};
+pub use query_id::{ProbePurpose, SeekId};
 pub use record::{Record, RecordKind};
 
 /// The one protocol version that this implementation speaks.

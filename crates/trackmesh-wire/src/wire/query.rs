@@ -33,8 +33,6 @@ pub enum QueryBody {
     History { path: Path, epoch: Epoch, expired_start: Option<JoinPoint>, stalls: Vec<PastStall> },
     /// Asks for the tombstones within `prefix` that were created in the last `max_age`, from number `cursor`.
     Recall { prefix: Prefix, max_age: Duration, cursor: u64 },
-    /// Tells the origin that a relay with interest within `prefix` has lost its link or, without one, has returned (D9).
-    Absence { relay_id: String, prefix: Option<Prefix> },
     /// Tells a source's clients that `relay` has subscribers for it, and only full paths from the origin (L8).
     /// `throughput` is the lowest on its path, in bytes per second, or 0 if unknown. It is encoded in place of `query_id`.
     Overload { source_id: u64, relay: OriginId, throughput: u64 },
@@ -234,11 +232,6 @@ impl Query {
                 write_padding(body, *is_padded);
                 MessageType::Padding
             }
-            QueryBody::Absence { relay_id, prefix } => {
-                body.write_text(relay_id);
-                prefix.iter().for_each(|prefix| body.write_text(prefix.as_str()));
-                MessageType::Absence
-            }
             QueryBody::Recall { prefix, max_age, cursor } => {
                 body.write_text(prefix.as_str());
                 body.write_duration(*max_age);
@@ -316,10 +309,6 @@ impl Query {
                 is_padded: read_padding(reader)?,
             },
             MessageType::Padding => QueryBody::Padding { is_padded: read_padding(reader)? },
-            MessageType::Absence => QueryBody::Absence {
-                relay_id: reader.read_text("relay id length", MAX_RELAY_ID_BYTES)?.into(),
-                prefix: (!reader.is_empty()).then(|| reader.read_path()).transpose()?,
-            },
             MessageType::Recall => QueryBody::Recall {
                 prefix: reader.read_path()?,
                 max_age: reader.read_duration("max_age")?,

@@ -22,9 +22,9 @@ use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::timer::Timer;
 use crate::wire::JoinPoint;
 use crate::wire::Query;
-use crate::wire::QueryBody;
 use crate::wire::SeekTarget;
 use crate::wire::Tombstone;
+use crate::wire::{QueryBody, SeekId};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -45,7 +45,10 @@ impl Subscriber {
             let (path, epoch) = (inbound_tracks[id].path.clone(), inbound_tracks[id].epoch);
             let body = QueryBody::Seek { path, epoch, target: SeekTarget::Age(age) };
             // The send time gives the round trip, and identifies an answer for an earlier coverage of the path.
-            context.send_message(slot, Query::new(context.now.as_micros(), Scope::ANY, body).into());
+            context.send_message(
+                slot,
+                Query::new(SeekId::Start { sent_at: context.now }.into(), Scope::ANY, body).into(),
+            );
         }
     }
 
@@ -244,7 +247,6 @@ impl Subscriber {
             }
             QueryBody::Seek { .. }
             | QueryBody::Recall { .. }
-            | QueryBody::Absence { .. }
             | QueryBody::Probe { .. }
             | QueryBody::UplinkProbe { .. }
             | QueryBody::Padding { .. }

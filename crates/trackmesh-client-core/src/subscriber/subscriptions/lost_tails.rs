@@ -9,10 +9,7 @@ use crate::subscriber::delivery::LossExtent;
 use crate::subscriber::epochs::{Progress, Subscription};
 use crate::subscriber::inbound_tracks::InboundTracks;
 use crate::timer::Timer;
-use crate::wire::{Query, QueryBody, SeekTarget};
-
-/// Distinguishes the `query_id` of these `SEEK`s from a send time.
-const QUERY_ID_OFFSET: u64 = 1 << 60;
+use crate::wire::{Query, QueryBody, SeekId, SeekTarget};
 
 impl Subscriber {
     /// Asks for the group of the lost epoch `id` that was open when the delivered epoch began to replace it.
@@ -49,7 +46,7 @@ impl Subscriber {
             };
             context.try_send_message(
                 slot,
-                Query::new(QUERY_ID_OFFSET + context.now.as_micros(), Scope::ANY, body).into(),
+                Query::new(SeekId::LossExtent { sent_at: context.now }.into(), Scope::ANY, body).into(),
             );
         }
         context.timer_table.set_if_earlier(Timer::Track(id), retry_at);
@@ -65,15 +62,13 @@ impl Subscriber {
         id: TrackId,
         answer: &Query,
     ) -> bool {
-        let Some(sent_at) =
-            answer.query_id.checked_sub(QUERY_ID_OFFSET).filter(|micros| *micros < QUERY_ID_OFFSET)
-        else {
+        let SeekId::LossExtent { sent_at } = answer.query_id.into() else {
             return false;
         };
         if let Some(Subscription { progress: Progress::Superseded(delivery), expires_at: None, .. }) = self.subscriptions.get_mut(&id)
             && matches!(delivery.loss, Some(LossExtent::Unknown { .. }))
             // An earlier question was about an earlier loss.
-            && sent_at >= delivery.get_last_progress().as_micros()
+            && sent_at >= delivery.get_last_progress()
         {
             let cursor = delivery.get_cursor();
             match &answer.body {

@@ -7,11 +7,9 @@ use super::breaks::SEEK_RETRY_INTERVAL;
 use crate::context::Context;
 use crate::store::{Track, TrackId};
 use crate::subscriber::inbound_tracks::InboundTracks;
-use crate::wire::{JoinPoint, Query, QueryBody, SeekTarget};
+use crate::wire::{JoinPoint, Query, QueryBody, SeekId, SeekTarget};
 use crate::{Scope, Seq, Timestamp};
 
-/// Distinguishes the `query_id` of these `SEEK`s from a send time.
-const QUERY_ID_OFFSET: u64 = 1 << 61;
 /// A backup that was sending for less of a stall has stalled with it, as when two encoders lose their common input.
 pub(super) const MIN_SENDING_DURATION: Duration = Duration::from_millis(500);
 
@@ -34,7 +32,7 @@ impl Step {
     }
 
     fn get_query_id(&self, index: usize) -> u64 {
-        QUERY_ID_OFFSET + 2 * self.started_at.as_micros() + index as u64
+        SeekId::Stall { started_at: self.started_at, is_end: index == 1 }.into()
     }
 
     pub fn find_query_index(&self, answer: &Query) -> Option<usize> {

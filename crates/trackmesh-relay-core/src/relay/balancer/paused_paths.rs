@@ -10,13 +10,12 @@ use crate::context::Context;
 use crate::prober::{ProbePath, Prober};
 use crate::relay::inbound_state::InboundState;
 use crate::slot::Slot;
+use crate::wire::ProbePurpose;
 use crate::wire::Query;
 use crate::{OriginId, Timestamp};
 
 /// A recovery was false if the path is reported again within this time. A publisher's failed return takes about half of it.
 const PATH_TIMEOUT: Duration = Duration::from_secs(30);
-/// Separates these probes from those of migrations (R9), which use the same sessions and count from 0.
-const FIRST_QUERY_ID: u64 = 1 << 40;
 
 #[derive(Debug, Default)]
 pub(super) struct PausedPaths(BTreeMap<(Slot, OriginId), PausedPath>);
@@ -42,7 +41,7 @@ impl PausedPaths {
             self.0.retain(|_, path| now < path.expires_at);
         }
         let path = self.0.entry((slot, origin)).or_insert_with(|| PausedPath {
-            prober: Some(Prober::with_query_id(FIRST_QUERY_ID)),
+            prober: Some(Prober::new(ProbePurpose::PausedPath)),
             expires_at: now,
         });
         path.expires_at = now + PATH_TIMEOUT;

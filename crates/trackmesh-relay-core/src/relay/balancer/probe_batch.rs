@@ -7,6 +7,7 @@ use super::probes::MAX_PADDED_COUNT;
 use crate::context::Context;
 use crate::limits::PADDING_BYTES;
 use crate::prober::{ProbePath, Prober};
+use crate::wire::ProbePurpose;
 use crate::wire::Query;
 use crate::{OriginId, SessionId, Timestamp};
 
@@ -18,8 +19,6 @@ const SURVEY_DURATION: Duration = Duration::from_millis(250);
 /// How long the results count. Each survey that finds only slow paths doubles the time until the next.
 const SURVEY_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_DOUBLING_COUNT: u32 = 3;
-/// Separates these probes from those of migrations and of paused paths, also for the relays that forward them.
-pub(super) const FIRST_QUERY_ID: u64 = 1 << 41;
 
 #[derive(Debug, Default)]
 pub(super) struct ProbeBatch {
@@ -58,7 +57,7 @@ impl ProbeBatch {
         }
         for &session in sessions {
             if self.probers.len() < MAX_PATH_COUNT && !self.probers.contains_key(&session) {
-                let prober = self.probers.entry(session).or_insert(Prober::with_query_id(FIRST_QUERY_ID));
+                let prober = self.probers.entry(session).or_insert(Prober::new(ProbePurpose::Batch));
                 prober.start_probe(
                     context,
                     session.into(),

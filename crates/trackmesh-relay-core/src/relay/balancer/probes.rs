@@ -2,13 +2,13 @@
 
 use super::health::is_short_of_cpu;
 use super::load::Load;
-use super::probe_batch::FIRST_QUERY_ID;
 use super::sample::MIN_SAMPLED_LAG;
 use crate::context::Context;
 use crate::node::Node;
 use crate::prober::ProbePath;
 use crate::relay::role::Relay;
 use crate::slot::Slot;
+use crate::wire::ProbePurpose;
 use crate::wire::{Chunk, Query, QueryBody};
 use crate::{OriginId, SessionId};
 
@@ -81,7 +81,7 @@ impl Relay {
             body => unreachable!("{body:?} is not a probe"),
         };
         // Several slow links look like a full uplink, and only a survey finds the healthy one among them.
-        let is_probe_batch = query.query_id >= FIRST_QUERY_ID;
+        let is_probe_batch = ProbePurpose::from_query_id(query.query_id) == ProbePurpose::Batch;
         let is_uplink_full = now < self.balancer.uplink_full_until && !is_probe_batch;
         if is_short_of_cpu(&node.context)
             || next_hop.is_some_and(|slot| !node.context.reactions.try_spend(slot, 1))

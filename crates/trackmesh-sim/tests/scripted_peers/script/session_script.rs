@@ -104,7 +104,6 @@ pub enum ScriptedQueryBody {
     Probe { is_padded: bool },
     UplinkProbe { route: [Option<Number>; 2], is_padded: bool },
     Padding { is_padded: bool },
-    Absence { relay_id: u8, has_prefix: bool },
 }
 
 impl ScriptedSessionMessage {
@@ -244,10 +243,6 @@ impl ScriptedQueryBody {
                 QueryBody::UplinkProbe { route, is_padded }
             }
             Self::Padding { is_padded } => QueryBody::Padding { is_padded },
-            Self::Absence { relay_id, has_prefix } => QueryBody::Absence {
-                relay_id: choose_item(&["raw", "relay", "edge", ""], relay_id).into(),
-                prefix: has_prefix.then_some(path),
-            },
         }
     }
 }

@@ -158,10 +158,6 @@ impl Recalls {
         age: Duration,
     ) {
         let time = get_time(&node.context).saturating_sub(age.saturating_add(FORGET_DELAY));
-        // A relay before 0.5.0 tells no drain from a crash, and a rolling upgrade must cause no gap.
-        if sender.is_some_and(|id| !node.sessions[id.into()].get_peer().reports_drains) {
-            self.handle_origin_drain(node, router, sender, origin);
-        }
         let history = self.outages.histories.get(&origin);
         // The gap of a forgotten origin has been reported.
         if (router.get_claims(origin).is_some()
