@@ -6,7 +6,7 @@ use crate::Timestamp;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::source::OVERLAP_TIMEOUT;
-use crate::stall_detector::{MIN_PAST_STALL, MIN_RECOVERY_DURATION};
+use crate::stall_detector::{MIN_PAST_STALL, MIN_RECOVERY_DURATION, TrackActivity};
 use crate::store::Track;
 use crate::wire::{Chunk, JoinPoint};
 use std::time::Duration;
@@ -113,6 +113,8 @@ pub(super) struct Subscription {
     pub resumed_at: Timestamp,
     /// When a live record last arrived while it was delivered and stalled.
     pub stalled_arrival_at: Timestamp,
+    /// The publication times of its records, once its path has several epochs.
+    activity: Option<Box<TrackActivity>>,
     /// Whether it has been reviewed since its announcement.
     pub is_reviewed: bool,
     /// When it last ceased to be unreachable.
@@ -180,6 +182,7 @@ impl Subscription {
             unreachable_at: None,
             resumed_at: Timestamp::ZERO,
             stalled_arrival_at: Timestamp::ZERO,
+            activity: None,
             is_reviewed: false,
             returned_at: Timestamp::ZERO,
             has_route: true,
@@ -226,6 +229,16 @@ impl Subscription {
     /// Returns whether its source is sending, or would be if it were not held.
     pub fn is_running(&self, track: &Track) -> bool {
         !track.is_ended && self.state >= Availability::Held
+    }
+
+    /// Follows records of `track`. Returns whether they end a silence that no lag explains, although its route is
+    /// live. That is the only sign of a stall which its origin was too late to announce.
+    pub fn detect_unannounced_stall(&mut self, now: Timestamp, track: &Track) -> bool {
+        let published_at = now.saturating_sub(Chunk::decode_delay(track.queue_delay));
+        let activity = self.activity.get_or_insert_with(|| TrackActivity::new(published_at).into());
+        activity.handle_arrival(published_at) == Some(true)
+            && self.state == Availability::Live
+            && published_at >= self.get_last_progress() + MIN_PAST_STALL
     }
 
     /// Returns whether its route allows that a stall of [`MIN_PAST_STALL`] has begun and ended since `start_time`.

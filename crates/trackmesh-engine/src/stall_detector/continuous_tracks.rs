@@ -14,8 +14,9 @@ const MAX_LATE_MARGIN: Duration = Duration::from_millis(250);
 #[derive(Debug, Default)]
 pub(super) struct ContinuousTracks(HashMap<TrackId, TrackActivity>);
 
+/// The recent arrivals of one track.
 #[derive(Debug)]
-pub(super) struct TrackActivity {
+pub struct TrackActivity {
     pub last_arrival: Timestamp,
     /// The track is overdue from this time until its next record.
     deadline: Timestamp,

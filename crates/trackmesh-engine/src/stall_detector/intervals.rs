@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// With one frame interval and a round trip, a backup is then on screen 0.7 s after a freeze.
-const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(450);
+pub(super) const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(450);
 /// The timeout is this many of the longest recent intervals.
 pub const STALL_INTERVAL_COUNT: u32 = 3;
 /// Records within this time are one arrival, so that a burst does not displace the recent intervals.

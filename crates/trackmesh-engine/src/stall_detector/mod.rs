@@ -6,6 +6,7 @@ mod intervals;
 mod past_stalls;
 mod sampled_tracks;
 
+pub use self::continuous_tracks::TrackActivity;
 use self::continuous_tracks::{ContinuousTracks, INITIAL_TIMEOUT};
 use self::intervals::{IntervalHistory, MIN_INTERVAL};
 pub use self::intervals::{MIN_RECOVERY_DURATION, STALL_INTERVAL_COUNT};

@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::continuous_tracks::TrackActivity;
+use super::intervals::MIN_STALL_TIMEOUT;
 use crate::store::Track;
 use crate::wire::PastStall;
 use crate::{Seq, Timestamp};
 
-/// A live switch to a backup replaces little of a shorter stall.
-pub const MIN_PAST_STALL: Duration = Duration::from_secs(1);
+/// Every silence that a live switch would replace is listed, because its origin may have been paused.
+pub const MIN_PAST_STALL: Duration = MIN_STALL_TIMEOUT;
 /// Bounds the stalls of all sources of one endpoint.
 const MAX_PAST_STALLS: usize = 4096;
 /// Bounds one `HISTORY`.

@@ -104,6 +104,7 @@ mod requests_in_breaks;
 mod restarted_hubs;
 mod rewind;
 mod rolling_restart;
+mod short_stalls;
 mod slices;
 mod slow_fallbacks;
 mod slow_hosts;

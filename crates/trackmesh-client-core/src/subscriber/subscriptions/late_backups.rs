@@ -102,7 +102,9 @@ impl Subscriber {
         id: TrackId,
     ) -> bool {
         let follows_end = |other: TrackId| {
-            now.saturating_sub(inbound_tracks[other].get_age(now)) >= inbound_tracks[id].get_join_time(now)
+            let (track, other_track) = (&inbound_tracks[id], &inbound_tracks[other]);
+            (now.saturating_sub(other_track.get_age(now)) >= track.get_join_time(now)
+                || track.get_epoch_start().precedes_in_source(other_track.get_epoch_start()))
                 && self.subscriptions.get(&other).is_some_and(|other| other.progress.has_started())
         };
         inbound_tracks[id].is_ended

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::reconcile::check_deadline;
 use super::stall_seeks::{
     MIN_SENDING_DURATION, Step, estimate_interval, estimate_write_time, iter_listed_stalls,
 };
@@ -29,6 +30,8 @@ use crate::{EndReason, GapReason, Seq, Timestamp};
 const MIN_REMAINDER: Duration = Duration::from_millis(250);
 /// One step fetches about this fraction of `cache_bytes` at most. A longer fetch would evict its own first records.
 const PART_SHARE_DIVISOR: usize = 4;
+/// A delivery waits this long, and two round trips, for the listing of a stall that no route has shown.
+const MIN_LISTING_PAUSE: Duration = Duration::from_millis(20);
 /// Bounds the search for a backup.
 const MAX_SEARCHED_EPOCHS: usize = 16;
 
@@ -39,8 +42,9 @@ pub(super) struct MissedStalls {
     stalls: Option<VecDeque<Stall>>,
     /// The `start_time` of a further listing, which follows the replacement of `stalls`.
     next_start_time: Option<Timestamp>,
-    /// Whether the delivery continues during the listing, because no backup is known to have records from its time.
-    is_background: bool,
+    /// From when the delivery continues during the listing, because no backup is known to have records from its time, or
+    /// because no stall is certain. Without a value, it pauses for up to half a retention.
+    background_at: Option<Timestamp>,
     /// See [`Stall::awaits_routes`].
     awaits_routes: bool,
     /// The path is delivered up to this time, so that earlier stalls are not listed.
@@ -56,6 +60,8 @@ pub(super) struct Stall {
     pub period: Range<Timestamp>,
     /// Whether a backup without a route is awaited. That is so only if a break, or a restart, has hidden the stall.
     awaits_routes: bool,
+    /// Whether the publisher has listed it. Otherwise `period` is only an estimate.
+    is_listed: bool,
     /// That of the listing, by which `period` may be late.
     round_trip: Duration,
     /// The backups that have no records from `period`, or could not be fetched.
@@ -79,6 +85,11 @@ impl Stall {
 }
 
 impl MissedStalls {
+    /// Returns the start of the listing, if the delivery has passed it without an answer.
+    pub fn find_unlisted_start(&self) -> Option<Timestamp> {
+        (self.stalls.is_none() && self.background_at.is_some()).then_some(self.start_time)
+    }
+
     fn new(now: Timestamp, start_time: Timestamp) -> Self {
         Self { start_time, step: Step::new(now), ..Self::default() }
     }
@@ -133,7 +144,7 @@ impl Subscriber {
     /// Lists the stalls of the delivered epoch `id` since `start_time`, after those that are being replaced.
     pub(super) fn request_listing(&mut self, now: Timestamp, id: TrackId, start_time: Timestamp) {
         let recovery = self.missed_stalls.entry(id).or_insert_with(|| MissedStalls::new(now, start_time));
-        recovery.is_background = false;
+        recovery.background_at = None;
         if recovery.stalls.is_none() && recovery.step.retry_at == Timestamp::ZERO {
             recovery.start_time = recovery.start_time.min(start_time);
         } else {
@@ -151,12 +162,23 @@ impl Subscriber {
     ) {
         let (now, Some(subscription)) = (context.now, self.subscriptions.get_mut(&id)) else { return };
         let Progress::Delivering(delivery) = &subscription.progress else { return };
-        if subscription.state != Availability::Stalled || !delivery.has_live_record(&inbound_tracks[id]) {
+        let has_live_record = delivery.has_live_record(&inbound_tracks[id]);
+        let has_successor = delivery.max_delivered_until.is_some();
+        if subscription.detect_unannounced_stall(now, &inbound_tracks[id]) {
+            let is_new = !self.missed_stalls.contains_key(&id);
+            self.start_stall_recovery(context, inbound_tracks, id, false);
+            // The `SEEK` may follow a route to the origin that has failed, and the silence may have been only that failure.
+            if is_new && let Some(recovery) = self.missed_stalls.get_mut(&id) {
+                let round_trip = Duration::from_millis(inbound_tracks[id].max_start_error_ms.into());
+                recovery.background_at = Some(now + 2 * round_trip + MIN_LISTING_PAUSE);
+            }
+            return self.advance_stall_recovery(context, inbound_tracks, id);
+        } else if subscription.state != Availability::Stalled || !has_live_record {
             return;
         }
         let previous_arrival = std::mem::replace(&mut subscription.stalled_arrival_at, now);
         // A running successor continues from `max_delivered_until`.
-        if now < previous_arrival + MIN_PAST_STALL || delivery.max_delivered_until.is_some() {
+        if now < previous_arrival + MIN_PAST_STALL || has_successor {
             return;
         }
         if let Some(start_time) = self.find_recovery_start(context, inbound_tracks, id)
@@ -169,8 +191,10 @@ impl Subscriber {
             {
                 self.request_listing(now, id, start_time);
             } else {
-                self.missed_stalls
-                    .insert(id, MissedStalls { is_background: true, ..MissedStalls::new(now, start_time) });
+                self.missed_stalls.insert(
+                    id,
+                    MissedStalls { background_at: Some(now), ..MissedStalls::new(now, start_time) },
+                );
             }
             self.advance_stall_recovery(context, inbound_tracks, id);
         }
@@ -325,6 +349,7 @@ impl Subscriber {
                         Stall {
                             round_trip,
                             awaits_routes: recovery.awaits_routes,
+                            is_listed: true,
                             ..Stall::new(next_seq, period)
                         }
                         .clamp_period(recovery.start_time..now)
@@ -361,7 +386,9 @@ impl Subscriber {
             let is_overdue = context.now >= recovery.step.started_at + context.timers.retention / 2;
             let stall = recovery.stalls.as_ref().map(|stalls| stalls.front().cloned());
             delivery.limit = match &stall {
-                None => (!is_overdue && !recovery.is_background).then_some(cursor),
+                None => (!is_overdue
+                    && recovery.background_at.is_none_or(|time| !check_deadline(context, id, time)))
+                .then_some(cursor),
                 Some(stall) => stall.as_ref().and_then(|stall| stall.next_seq),
             };
             let Some(limit) = delivery.limit else {
@@ -448,7 +475,7 @@ impl Subscriber {
         now: Timestamp,
         inbound_tracks: &InboundTracks,
         id: TrackId,
-        Stall { next_seq, period, excluded_ids, .. }: &Stall,
+        Stall { next_seq, period, excluded_ids, is_listed, .. }: &Stall,
     ) -> Option<TrackId> {
         let backups = iter_backups(inbound_tracks, id).filter(|other| {
             let (track, Some(subscription)) = (&inbound_tracks[*other], self.subscriptions.get(other)) else {
@@ -475,12 +502,16 @@ impl Subscriber {
                 && track.known_end > track.join.seq + 1
                 && estimate_write_time(now, track, track.known_end)
                     .is_none_or(|time| time > period.start + min_duration);
-            has_unread_records
+            // A backup that stays held is not announced again, so that its extent is unknown.
+            let is_outdated = *is_listed
+                && subscription.state == Availability::Held
+                && subscription.state_changed_at < period.start;
+            (has_unread_records || is_outdated && !subscription.progress.is_final())
                 && !is_queued
                 && !excluded_ids.contains(other)
                 && inbound_tracks.get_availability(*other).to_announced_state().is_some()
                 && now.saturating_sub(track.get_age(now)) + min_duration < period.end
-                && (track.get_join_time(now) > period.start + min_duration || has_long_group)
+                && (track.get_join_time(now) > period.start + min_duration || has_long_group || is_outdated)
                 && (next_seq.is_some() || self.may_deliver_late(now, inbound_tracks, id, *other))
         });
         backups.max_by_key(|other| inbound_tracks[*other].get_rank())
@@ -554,6 +585,9 @@ impl Subscriber {
                 vec![get_remainder(period.clone())]
             });
         };
+        if stall.is_listed {
+            inbound_tracks.observe_known_end(backup, step.backup_end_seq);
+        }
         let (track, subscription) = (&inbound_tracks[backup], &self.subscriptions[&backup]);
         let delivery = match &subscription.progress {
             Progress::Lost(delivery) | Progress::Superseded(delivery) => Some(delivery),

@@ -265,7 +265,8 @@ impl Subscriber {
         id: TrackId,
         reason: EndReason,
     ) {
-        self.missed_stalls.remove(&id);
+        let unlisted_start =
+            self.missed_stalls.remove(&id).and_then(|recovery| recovery.find_unlisted_start());
         let subscription = self.get_subscription(id);
         if let Progress::Delivering(delivery) = &mut subscription.progress {
             delivery.limit = None;
@@ -314,6 +315,9 @@ impl Subscriber {
                     delivery.mark_delivered_until(time, &inbound_tracks[id]);
                 }
                 delivery.skip_known_records(&inbound_tracks[id]);
+                // The successor replaces any stall that the listing would have shown.
+                delivery.delivered_until =
+                    delivery.delivered_until.min(unlisted_start.unwrap_or(Timestamp::MAX));
             }
         }
         self.end_delivery(

@@ -20,6 +20,8 @@ pub(super) struct Step {
     pub backup: Option<TrackId>,
     /// The backup's groups that were open at the start and at the end of the stall.
     pub bounds: [Option<JoinPoint>; 2],
+    /// The extent of the backup in the answers.
+    pub backup_end_seq: Seq,
     /// The backup's own stalls since the first of them.
     pub backup_stalls: Vec<(Seq, Range<Timestamp>)>,
     /// Whether the backup's first record followed the stall.
@@ -51,6 +53,9 @@ impl Step {
             answer.body
         {
             self.bounds[index].get_or_insert(start);
+        }
+        if let QueryBody::Position { end_seq, .. } = answer.body {
+            self.backup_end_seq = self.backup_end_seq.max(end_seq);
         }
         if let (1, QueryBody::Position { start, is_retained: false, .. }) = (index, &answer.body) {
             self.has_started_later = start.seq == Seq::ZERO;

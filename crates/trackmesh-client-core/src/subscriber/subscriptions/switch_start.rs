@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Subscriber;
 use super::breaks::SEEK_RETRY_INTERVAL;
+use super::stall_seeks::estimate_interval;
 use crate::Timestamp;
 use crate::context::Context;
 use crate::interest::Availability;
@@ -14,7 +15,7 @@ use crate::subscriber::source_selector::PathEpochs;
 use crate::timer::Timer;
 use crate::wire::JoinPoint;
 
-/// A switch starts at a group that began at most this long after the last delivered frame: about two frames of video.
+/// A switch starts at a group that began at most this long after the last delivered frame, however sparse its track is.
 pub(super) const MAX_SKIPPED_TIME: Duration = Duration::from_millis(80);
 
 impl Subscriber {
@@ -54,8 +55,12 @@ impl Subscriber {
             _ => (track.join, track.get_join_time(context.now)),
         };
         // An epoch that has stopped is not started again for its last frames.
-        let tolerance =
-            if subscription.has_stopped(track) { context.timers.unusable_timeout } else { MAX_SKIPPED_TIME };
+        let tolerance = match estimate_interval(context.now, track) {
+            _ if subscription.has_stopped(track) => context.timers.unusable_timeout,
+            // The frame before `start` then coincides with the last delivered one, within half an interval.
+            Some(interval) => MAX_SKIPPED_TIME.min(interval * 3 / 2),
+            None => MAX_SKIPPED_TIME,
+        };
         let min_time = subscription
             .min_switch_time
             .and_then(|time| self.coverage.get_start(&track.path).max(Some(time)));
