@@ -189,7 +189,7 @@ impl Timers {
     }
 
     /// Bounds how long the records of running tracks wait for a shared write.
-    pub(crate) fn get_max_flush_delay(&self) -> Duration {
+    pub fn get_max_flush_delay(&self) -> Duration {
         (self.heartbeat_interval / 4).max(self.flush_interval)
     }
 

@@ -15,6 +15,9 @@ use crate::Timestamp;
 /// All relays divide an origin between the same few of their equal-cost neighbours. With more, each of
 /// them pulls its own copy; with fewer, a popular origin overloads one (`journal/equal-cost-paths.md`).
 const MAX_NEXT_HOPS_PER_ORIGIN: usize = 4;
+/// An edge with more neighbours prefers them in one order for all origins, so that fewer links carry its records and each
+/// write has more. The orders of different edges still spread the load (`journal/batching.md`).
+const MAX_SPREAD_NEIGHBOURS: usize = 2 * MAX_NEXT_HOPS_PER_ORIGIN;
 /// A path through a draining relay costs at least this much.
 pub(super) const MIN_DRAINING_COST: u64 = u32::MAX as u64;
 
@@ -251,7 +254,12 @@ impl Router {
     }
 
     fn break_tie(&self, origin: OriginIndex, ties: &[Candidate]) -> Option<Candidate> {
-        ties.iter().copied().min_by_key(|tie| (self.compute_tie_hash(origin, tie.neighbour), tie.neighbour))
+        let has_many_hubs = self.is_edge && self.neighbours.len() > MAX_SPREAD_NEIGHBOURS;
+        let compute_hash = |neighbour| match has_many_hubs {
+            true => hash_words([self.tag.0, self.neighbours[neighbour].tag.0]),
+            false => self.compute_tie_hash(origin, neighbour),
+        };
+        ties.iter().copied().min_by_key(|tie| (compute_hash(tie.neighbour), tie.neighbour))
     }
 
     /// Returns whether the path through `neighbour` costs as much as the selected one.

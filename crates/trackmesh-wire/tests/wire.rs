@@ -150,6 +150,7 @@ fn encodes_session_messages() {
         (SessionMessage::RetryAfter(AGE), b"\x61\x01\x64"),
         (SessionMessage::HasFallback, b"\x62\0"),
         (SessionMessage::Busy, b"\x65\0"),
+        (SessionMessage::Batching(Batching { interval: AGE, has_long_link: true }), b"\x66\x02\x64\x01"),
         (
             SessionMessage::HostLoad(HostLoad { input_delay: AGE, run_percent: 30, is_slow: true }),
             b"\x64\x03\x64\x1e\x01",

@@ -89,6 +89,8 @@ pub(super) struct PublisherSession {
     pub shares: ShareSet,
     /// Includes `shares`, and until [`Timer::ShareOverlap`] those that have moved to another session.
     pub announced_shares: ShareSet,
+    /// That of the last `BATCHING` (L10).
+    pub batch_interval: std::time::Duration,
     /// The value of the last `SPLIT`.
     pub is_split: bool,
     /// Whether it is being left, and has had `HANDOVER`.
@@ -251,7 +253,7 @@ impl Publisher {
         payload: &[u8],
     ) {
         let record = &Record { kind, has_more_fragments, payload };
-        let records = self.tracks.append_record(context.now, id, record);
+        let records = self.tracks.append_record(context, id, record);
         for PublisherSession { responder, .. } in self.sessions.values_mut() {
             if let Some(entry) = responder.find_cursor(id) {
                 responder.handle_records(context, entry, &records);
@@ -287,6 +289,7 @@ impl Role for Publisher {
         self.sessions.insert(
             slot,
             PublisherSession {
+                batch_interval: Default::default(),
                 responder: Responder::new(slot),
                 confirmations,
                 activated_at: None,
@@ -327,6 +330,12 @@ impl Role for Publisher {
         self.client.mark_changed();
     }
 
+    fn get_batch_interval(&self, node: &Node) -> std::time::Duration {
+        let sessions = self.sessions.iter().filter(|(slot, _)| !node.sessions[**slot].is_standby);
+        let interval = sessions.map(|(_, session)| session.batch_interval).min().unwrap_or_default();
+        interval.min(node.timers().get_max_flush_delay())
+    }
+
     fn handle_closed(&mut self, _node: &mut Node, session: &Session, _reason: &CloseReason) {
         self.client.handle_closed(session.id.into());
         self.sessions.remove(&session.id.into());
@@ -363,6 +372,9 @@ impl Role for Publisher {
                 let confirmations = &mut get_session(&mut self.sessions, slot).confirmations;
                 confirmations.confirmed_id = flush_id.min(confirmations.flush_id);
                 self.check_flushes(node);
+            }
+            SessionMessage::Batching(batching) => {
+                get_session(&mut self.sessions, slot).batch_interval = batching.interval
             }
             SessionMessage::Yield { source_id } => {
                 let paths = self.stall_detector.handle_yield(&mut node.context, source_id);

@@ -178,8 +178,8 @@ impl PublishedTracks {
 
     /// Appends `record`, and returns its summary for the readers.
     #[inline]
-    pub fn append_record(&mut self, now: Timestamp, id: TrackId, record: &Record<'_>) -> NewRecords {
-        let (seq, mut records) = (self.store[id].head_seq, NewRecords::default());
+    pub fn append_record(&mut self, context: &Context, id: TrackId, record: &Record<'_>) -> NewRecords {
+        let (now, seq, mut records) = (context.now, self.store[id].head_seq, NewRecords::default());
         self.store.index_record(id, seq, record);
         if let RecordKind::GroupStart { group } = record.kind {
             self.group_times[id].push_group(now, group);
@@ -187,12 +187,9 @@ impl PublishedTracks {
         self.store.insert_record(now, id, seq, record);
         records.push(seq, record, false);
         let (track, recent_chunks) = self.store.get_track_and_recent_chunks(id);
-        records.finish(
-            now,
-            track,
-            recent_chunks,
-            track.log.get(seq).map(|record| record.get_run(1, 0).bytes),
-        );
+        // Without a copy, a track's records of one batch are sent from the log as one chunk, which each relay handles once.
+        let record = (!context.deferred.is_batching()).then(|| track.log.get(seq)).flatten();
+        records.finish(now, track, recent_chunks, record.map(|record| record.get_run(1, 0).bytes));
         records
     }
 

@@ -23,6 +23,8 @@ impl<R: Role> Engine<R> {
     pub fn set_cpu_load(&mut self, load: CpuLoad) {
         if load.sampled_at >= self.cpu_sampled_at + SAMPLE_INTERVAL {
             self.cpu_sampled_at = load.sampled_at;
+            let interval = self.role.get_batch_interval(&self.node);
+            self.node.context.deferred.set_batch_interval(interval, R::IS_CLIENT);
             self.node.context.deferred.set_cpu_load(load, self.role.count_links(), self.node.sessions.len());
             self.node.context.local_health.set_cpu_load(load);
             self.node.context.joins.history.load =

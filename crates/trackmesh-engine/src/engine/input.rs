@@ -324,7 +324,13 @@ impl<R: Role> Engine<R> {
                     TrackMessage::Announce(announce) => {
                         session.link_delay.correct_ages(now, session.send_window.get_round_trip(), announce)
                     }
-                    TrackMessage::Edit { .. } => self.node.context.deferred.handle_edit(slot),
+                    TrackMessage::Edit { edit, .. } => {
+                        let max_lag = session.get_peer().max_lag.unwrap_or(Duration::MAX);
+                        self.node
+                            .context
+                            .deferred
+                            .handle_edit(slot, max_lag.min(edit.scope.get_class().get_max_lag()))
+                    }
                     _ => {}
                 }
                 if !R::IS_CLIENT {

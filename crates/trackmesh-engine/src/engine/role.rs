@@ -68,6 +68,11 @@ pub trait Role {
         0
     }
 
+    /// Returns the time for which running records are to be batched, or zero (L10).
+    fn get_batch_interval(&self, _node: &Node) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns whether it relies on the acknowledgement of its own heartbeats, and so sends them all.
     fn needs_round_trips(&self, _session: &Session) -> bool {
         false

@@ -76,6 +76,11 @@ impl WriteBudget {
             .max(self.thread_load)
     }
 
+    /// As [`Self::get_load`] in a large mesh.
+    pub fn get_mesh_load(&self) -> f32 {
+        self.locate_host_ratio(MESH_HOST_BUSY_RATIOS).max(self.thread_load)
+    }
+
     /// Returns 1, or more while the writes of full load leave the host too few idle cores for a surge of joins.
     pub fn get_host_stretch_factor(&self) -> f32 {
         1.0 + (MAX_HOST_STRETCH_FACTOR - 1.0) * self.locate_host_ratio(HOST_SHORTAGE_RATIOS)

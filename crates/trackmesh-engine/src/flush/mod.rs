@@ -25,6 +25,12 @@ const WRITE_INTERVAL: Duration = Duration::from_micros(40);
 const LOADED_WRITE_INTERVAL: Duration = Duration::from_micros(200);
 /// A relay with more links counts as part of a large mesh.
 const MAX_SMALL_MESH_LINKS: usize = 8;
+/// The links of a loaded relay with more wait for longer than [`LINK_DELAY`], and it may ask for batching.
+pub const MAX_UNBATCHED_LINKS: usize = (LINK_DELAY.as_micros() / LOADED_WRITE_INTERVAL.as_micros()) as usize;
+/// While a relay batches, up to this many waiting subscribers are written together. More are spread over their delay.
+const MAX_SHARED_FLUSH_LENGTH: usize = 2 * BATCH_LENGTH;
+/// Three times the sum of the waits for batches on a path of six links.
+const MIN_BATCHED_LAG: Duration = Duration::from_secs(1);
 /// A group that starts this soon after an edit may have been the newest at that edit.
 const JOIN_DURATION: Duration = Duration::from_millis(250);
 /// The writes that share one wake-up, if that many sessions wait.
@@ -35,6 +41,8 @@ const BATCH_LENGTH: usize = 32;
 enum FlushClass {
     /// Output with a group start for which a join may be waiting.
     GroupStart,
+    /// While the relay batches: a session that would skip records if they waited for a batch at each hop.
+    ShortLag,
     /// A session to a relay. A path has several, whose delays add up.
     Link,
     /// The last hop.
@@ -42,12 +50,15 @@ enum FlushClass {
 }
 
 impl FlushClass {
-    const ALL: [Self; 3] = [Self::GroupStart, Self::Link, Self::Subscriber];
+    const COUNT: usize = 4;
+    const ALL: [Self; Self::COUNT] = [Self::GroupStart, Self::ShortLag, Self::Link, Self::Subscriber];
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct SlotState {
     is_link: bool,
+    /// Whether it has requested records with a `max_lag` below [`MIN_BATCHED_LAG`].
+    has_short_lag: bool,
     /// That of its one valid [`Entry`].
     class: Option<FlushClass>,
     /// Invalidates the entries of output that has been written for another reason.
@@ -68,14 +79,18 @@ struct Entry {
 pub struct FlushQueue {
     now: Timestamp,
     states: Vec<SlotState>,
-    queues: [VecDeque<Entry>; 3],
+    queues: [VecDeque<Entry>; FlushClass::COUNT],
     /// The valid entries in each of `queues`.
-    counts: [usize; 3],
+    counts: [usize; FlushClass::COUNT],
     budget: WriteBudget,
     /// As of the last flush.
     subscriber_delay: Duration,
     /// What the number of links calls for. Above [`LINK_DELAY`], they are mostly the last links of their paths.
     hub_delay: Duration,
+    /// That of L10, or zero.
+    batch_interval: Duration,
+    /// Whether this is a publisher, whose batches every later hop forwards.
+    is_first_hop: bool,
     /// Whether the relay has many sessions, however few this thread serves.
     is_crowded: bool,
     /// The earliest time that [`Timers::flush_interval`] allows for the next flush.
@@ -102,12 +117,13 @@ impl FlushQueue {
             self.states.resize(slot.index() + 1, SlotState::default());
         }
         let state = &mut self.states[slot.index()];
-        (state.is_link, state.joining_until) = (is_link, Timestamp::ZERO);
+        (state.is_link, state.has_short_lag, state.joining_until) = (is_link, false, Timestamp::ZERO);
     }
 
-    /// Follows an edit from the established session in `slot`.
-    pub fn handle_edit(&mut self, slot: Slot) {
+    /// Follows an edit from the established session in `slot`, which skips the records that are later than `max_lag`.
+    pub fn handle_edit(&mut self, slot: Slot, max_lag: Duration) {
         let state = &mut self.states[slot.index()];
+        state.has_short_lag |= max_lag < MIN_BATCHED_LAG;
         state.joining_until = self.now + JOIN_DURATION;
     }
 
@@ -115,7 +131,12 @@ impl FlushQueue {
     #[inline]
     pub fn push(&mut self, slot: Slot) {
         if let Some(state) = self.states.get(slot.index()).filter(|state| state.class.is_none()) {
-            self.insert_entry(slot, if state.is_link { FlushClass::Link } else { FlushClass::Subscriber });
+            let class = match state.is_link {
+                _ if state.has_short_lag && self.is_batching() => FlushClass::ShortLag,
+                true => FlushClass::Link,
+                false => FlushClass::Subscriber,
+            };
+            self.insert_entry(slot, class);
         }
     }
 
@@ -123,7 +144,8 @@ impl FlushQueue {
     pub fn push_group_start(&mut self, slot: Slot) {
         // A hub's links have so many group starts that they would set the rate of its writes.
         let may_have_join = |state: &SlotState| {
-            self.now < state.joining_until || (state.is_link && self.hub_delay <= LINK_DELAY)
+            (!self.is_batching() || state.has_short_lag)
+                && (self.now < state.joining_until || (state.is_link && self.hub_delay <= LINK_DELAY))
         };
         match self.states.get(slot.index()) {
             Some(state) if may_have_join(state) && state.class != Some(FlushClass::GroupStart) => {
@@ -132,6 +154,16 @@ impl FlushQueue {
             }
             _ => self.push(slot),
         }
+    }
+
+    /// Queues the session in `slot` if it is a link of a relay that batches. No join waits for that marker, which the
+    /// answer or the next records carry.
+    pub fn try_defer_marker(&mut self, slot: Slot) -> bool {
+        let may_wait = self.is_batching() && self.states.get(slot.index()).is_some_and(|state| state.is_link);
+        if may_wait {
+            self.push(slot);
+        }
+        may_wait
     }
 
     /// Ends the wait of the session in `slot`, if it waits.
@@ -152,9 +184,24 @@ impl FlushQueue {
         self.subscriber_delay
     }
 
+    #[inline]
+    pub fn is_batching(&self) -> bool {
+        !self.batch_interval.is_zero()
+    }
+
+    pub fn set_batch_interval(&mut self, interval: Duration, is_first_hop: bool) {
+        self.has_new_deadline |= interval != self.batch_interval;
+        (self.batch_interval, self.is_first_hop) = (interval, is_first_hop);
+    }
+
+    /// Returns 0 if the thread and its host have CPU time to spare for a large mesh, and at most 1.
+    pub fn get_mesh_load(&self) -> f32 {
+        self.budget.get_mesh_load()
+    }
+
     /// The counts are those of the whole relay.
     pub fn set_cpu_load(&mut self, load: CpuLoad, link_count: usize, session_count: usize) {
-        self.budget.is_in_large_mesh = link_count > MAX_SMALL_MESH_LINKS;
+        self.budget.is_in_large_mesh = link_count > MAX_SMALL_MESH_LINKS || self.is_batching();
         self.is_crowded = session_count > MAX_UNCROWDED_SESSIONS;
         self.budget.handle_cpu_load(load);
         self.hub_delay = (LOADED_WRITE_INTERVAL * link_count as u32).mul_f32(self.budget.get_load());
@@ -171,13 +218,33 @@ impl FlushQueue {
     #[inline]
     pub fn needs_flush(&self) -> bool {
         match self.deadline {
-            None => self.counts != [0; 3],
+            None => self.counts != [0; FlushClass::COUNT],
             Some(deadline) => {
                 self.has_new_deadline
                     || self.now >= deadline
-                    || (self.now >= self.next_flush_at && self.budget.has_token(self.now))
+                    || (self.now >= self.next_flush_at
+                        && self.count_budgeted_sessions() > 0
+                        && self.budget.has_token(self.now))
             }
         }
+    }
+
+    /// Returns whether the sessions of `class` are written before their deadline while the budget lasts.
+    ///
+    /// A relay that batches still forwards to its links at once if it can, so that the hops do not add their intervals.
+    #[inline]
+    fn is_budgeted(&self, class: FlushClass) -> bool {
+        match class {
+            _ if !self.is_batching() => true,
+            FlushClass::Subscriber => self.counts[class as usize] > MAX_SHARED_FLUSH_LENGTH,
+            _ => !self.is_first_hop,
+        }
+    }
+
+    #[inline]
+    fn count_budgeted_sessions(&self) -> usize {
+        let classes = FlushClass::ALL.into_iter().filter(|class| self.is_budgeted(*class));
+        classes.map(|class| self.counts[class as usize]).sum()
     }
 
     /// Moves the sessions that are due to `writable`, and returns when to call it again.
@@ -191,12 +258,15 @@ impl FlushQueue {
         }
         // This rate spreads the writes of subscribers that got their records at the same time.
         let index = FlushClass::Subscriber as usize;
-        self.budget.set_min_rate(self.counts[index] as f32 / delays[index].as_secs_f32().max(f32::EPSILON));
+        let is_spreading = self.is_budgeted(FlushClass::Subscriber);
+        let spread_count = if is_spreading { self.counts[index] } else { 0 };
+        self.budget.set_min_rate(spread_count as f32 / delays[index].as_secs_f32().max(f32::EPSILON));
 
         let deadlines = FlushClass::ALL
             .map(|class| self.find_first_entry(class).map(|entry| entry.queued_at + delays[class as usize]));
         let batch_length = self.counts.iter().sum::<usize>().min(BATCH_LENGTH);
-        let refilled_at = now + self.budget.get_refill_time(batch_length);
+        let refilled_at =
+            if is_spreading { now + self.budget.get_refill_time(batch_length) } else { Timestamp::MAX };
         let deadline = deadlines.into_iter().flatten().min();
         self.deadline = deadline.map(|deadline| deadline.min(refilled_at).max(self.next_flush_at));
         self.has_new_deadline = false;
@@ -204,20 +274,31 @@ impl FlushQueue {
     }
 
     /// Returns whether any session was due.
-    fn release_due_sessions(&mut self, delays: [Duration; 3], writable: &mut SlotQueue) -> bool {
+    fn release_due_sessions(
+        &mut self,
+        delays: [Duration; FlushClass::COUNT],
+        writable: &mut SlotQueue,
+    ) -> bool {
         let now = self.now;
-        let budgeted_count = self.release_sessions(writable, self.budget.count_tokens(), |_, _| true);
+        let is_budgeted = FlushClass::ALL.map(|class| self.is_budgeted(class));
+        let waiting_counts = self.counts;
+        self.release_sessions(writable, self.budget.count_tokens(), |class, _| is_budgeted[class as usize]);
         let expired_count = self.release_sessions(writable, usize::MAX, |class, queued_at| {
             now >= queued_at + delays[class as usize]
         });
         // Sessions that would soon need a wake-up of their own share this one.
         let early_limit = if expired_count > 0 { BATCH_LENGTH } else { 0 };
-        let early_count = self.release_sessions(writable, early_limit, |class, queued_at| {
+        self.release_sessions(writable, early_limit, |class, queued_at| {
             now >= queued_at + delays[class as usize] / 4 * 3
         });
-        let write_count = budgeted_count + expired_count + early_count;
-        self.budget.spend_tokens(write_count);
-        write_count > 0
+        let index = FlushClass::Subscriber as usize;
+        if !is_budgeted[index] && self.counts[index] < waiting_counts[index] {
+            self.release_sessions(writable, usize::MAX, |class, _| class == FlushClass::Subscriber);
+        }
+        let budgeted_indexes = (0..self.counts.len()).filter(|index| is_budgeted[*index]);
+        self.budget
+            .spend_tokens(budgeted_indexes.map(|index| waiting_counts[index] - self.counts[index]).sum());
+        self.counts != waiting_counts
     }
 
     /// Moves up to `max_count` sessions from the starts of the queues, while `is_due` holds. Returns how many.
@@ -263,8 +344,8 @@ impl FlushQueue {
     }
 
     /// Returns the longest wait of each class.
-    fn compute_delays(&self, timers: &Timers) -> [Duration; 3] {
-        let [group_start_count, _, subscriber_count] = self.counts.map(|count| count as u32);
+    fn compute_delays(&self, timers: &Timers) -> [Duration; FlushClass::COUNT] {
+        let [group_start_count, .., subscriber_count] = self.counts.map(|count| count as u32);
         let [group_start_delay, link_delay, delay] = [
             (WRITE_INTERVAL * group_start_count).clamp(GROUP_START_DELAY, LINK_DELAY),
             LINK_DELAY.max(self.hub_delay),
@@ -277,6 +358,13 @@ impl FlushQueue {
         let max_host_delay =
             if self.is_crowded { Duration::MAX } else { LOADED_WRITE_INTERVAL * subscriber_count };
         let host_delay = delay.mul_f32(self.budget.get_host_stretch_factor()).min(max_host_delay);
-        [group_start_delay, link_delay, delay.max(thread_delay).max(host_delay)]
+        // With the default interval, a subscriber's heartbeat is every third of its writes.
+        let subscriber_interval = self.batch_interval * 4 / 3;
+        [
+            group_start_delay,
+            link_delay,
+            link_delay.max(self.batch_interval),
+            delay.max(thread_delay).max(host_delay).max(subscriber_interval),
+        ]
     }
 }

@@ -68,7 +68,7 @@ impl Driver {
 }
 
 fn push_for_join(queue: &mut FlushQueue, slot: Slot) {
-    queue.handle_edit(slot);
+    queue.handle_edit(slot, Duration::MAX);
     queue.push_group_start(slot);
 }
 

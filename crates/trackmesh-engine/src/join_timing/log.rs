@@ -51,6 +51,11 @@ impl JoinLog {
         }
     }
 
+    /// Returns the shortest round trip of the link in `slot`, once it has answered an edit.
+    pub fn get_round_trip(&self, slot: Slot) -> Option<std::time::Duration> {
+        self.requests.get(slot.index())?.get_round_trip()
+    }
+
     /// Follows the encoding of the whole `edit`.
     pub fn handle_sent_edit(&mut self, now: Timestamp, slot: Slot, edit_id: EditId, edit: &Edit) {
         // Only an edit between relays names an origin.

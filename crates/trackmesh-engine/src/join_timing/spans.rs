@@ -91,6 +91,10 @@ impl OpenSpans {
         self.round_trip_us = round_trips.map(|time| time.as_micros() as u32).chain(self.round_trip_us).min();
     }
 
+    pub(super) fn get_round_trip(&self) -> Option<Duration> {
+        self.round_trip_us.map(|micros| Duration::from_micros(micros.into()))
+    }
+
     /// Iterates over copies, as they are at present.
     pub(super) fn iter_spans(&self, load: ThreadLoad) -> impl Iterator<Item = Span> {
         let round_trip_us = self.round_trip_us.unwrap_or(0);

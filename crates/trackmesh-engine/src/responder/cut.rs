@@ -145,7 +145,9 @@ impl Responder {
                     if let Some(edit) = self.grant_edits.pop() {
                         self.start_cut(edit, self.state.last_edit_id);
                     }
-                    context.urgent.push(self.slot);
+                    if !context.deferred.try_defer_marker(self.slot) {
+                        context.urgent.push(self.slot);
+                    }
                 }
             }
         }

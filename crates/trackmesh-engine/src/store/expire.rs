@@ -98,6 +98,22 @@ impl TrackStore {
         }
     }
 
+    /// Drops the closed groups of a track that no reader needs and that are older than `max_age`, as `cache_bytes` would.
+    pub fn evict_unread_records(
+        &mut self,
+        context: &Context,
+        readers: &impl Readers,
+        id: TrackId,
+        max_age: Duration,
+    ) {
+        let selection = Selection::OlderThan(max_age);
+        if self[id].tier == Some(Tier::ClosedGroups)
+            && self.evict_segments(context, readers, id, Protection::UnreadRecords, selection) > 0
+        {
+            self.tracks[id.index()].eviction = Some(Eviction::Budget);
+        }
+    }
+
     /// Frees an unused track one retention after it was last offered or had an inbound route. Returns whether it did.
     pub fn expire_track(&mut self, context: &Context, id: TrackId, usage: Usage) -> bool {
         if usage == Usage::Offered || self[id].has_inbound_route {

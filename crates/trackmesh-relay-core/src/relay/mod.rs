@@ -3,6 +3,7 @@
 mod admission;
 mod awaited_demand;
 mod balancer;
+mod batching;
 mod client_demand;
 mod delivery_reports;
 mod demand;

@@ -43,6 +43,7 @@ pub(super) struct Relay {
     pub admission: Admission,
     pub load_admission: LoadAdmission,
     pub idle_links: IdleLinks,
+    pub batching: super::batching::BatchingState,
     pub denials: Denials,
     /// The one session with each neighbouring relay process.
     pub neighbours: BTreeMap<OriginId, SessionId>,
@@ -78,6 +79,7 @@ impl Relay {
             admission: Admission::default(),
             load_admission: LoadAdmission::default(),
             idle_links: IdleLinks::default(),
+            batching: Default::default(),
             neighbours: BTreeMap::new(),
             peak_neighbour_count: 0,
             hold_down_deadlines: BTreeMap::default(),
@@ -308,6 +310,7 @@ impl Role for Relay {
                 .set_publisher_handover(id.into(), Some(node.now() + node.timers().close_timeout)),
             (SessionMessage::HasFallback, false) => self.load_admission.mark_fallback(id.into()),
             (SessionMessage::HostLoad(load), true) => self.balancer.host_monitor.record_report(id, load),
+            (SessionMessage::Batching(batching), true) => self.handle_batching(node, id, batching),
             (SessionMessage::Leaf(is_leaf), true) => self.origin_tracks.leaves.set_leaf(id, is_leaf),
             (SessionMessage::Pause(pause), true) => {
                 self.forwarder.handle_pause(&mut node.context, id.into(), &pause)
@@ -435,6 +438,10 @@ impl Role for Relay {
         self.load_admission.handle_ack(context.now, slot, bytes_read);
     }
 
+    fn get_batch_interval(&self, _node: &Node) -> std::time::Duration {
+        self.batching.interval
+    }
+
     fn count_links(&self) -> usize {
         self.neighbours.len()
     }
@@ -447,6 +454,7 @@ impl Role for Relay {
         self.report_health(node);
         self.check_idle_links(node);
         self.monitor_host(node);
+        self.update_batching(node);
         self.origin_tracks.long_outages.send_reports(node, self.forwarder.get_inbound_state());
         self.delivery_reports.observe_isolation(&node.context, self.isolated_at);
         self.delivery_reports.send_reports(&mut node.context, &self.forwarder);

@@ -8,7 +8,7 @@ use std::mem;
 use std::time::Duration;
 
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
-use trackmesh_proto::{CpuMonitor, ThreadTimes, Timestamp};
+use trackmesh_proto::{CpuLoad, CpuMonitor, ThreadTimes, Timestamp};
 
 use super::{Node, NodeId, Task, Transfer, World};
 
@@ -128,6 +128,11 @@ impl World {
     /// Makes every driver report a CPU shortage from now on, whatever its load. No node then moves for lag.
     pub fn report_permanent_cpu_shortage(&mut self) {
         self.has_permanent_cpu_shortage = true;
+    }
+
+    /// Makes the driver of every node without a host report this utilization of its machine from now on.
+    pub fn report_host_busy_ratio(&mut self, ratio: f32) {
+        self.host_busy_ratio = Some(ratio);
     }
 
     /// Returns the virtual CPU time that all processes of `node` have used. It is zero without a host.
@@ -254,6 +259,8 @@ impl World {
             let is_short_of_cpu = monitor.detect_shortage(clock, || Some(*times));
             endpoint.set_cpu_shortage(clock, if is_relay { is_short_of_cpu } else { monitor.is_saturated() });
             endpoint.set_cpu_load(monitor.get_load());
+        } else if let Some(host_busy_ratio) = self.host_busy_ratio {
+            endpoint.set_cpu_load(CpuLoad { sampled_at: clock, host_busy_ratio, ..CpuLoad::default() });
         }
     }
 

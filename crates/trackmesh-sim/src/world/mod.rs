@@ -72,6 +72,7 @@ pub struct World {
     batch: Vec<u8>,
     digest: FxHasher,
     has_permanent_cpu_shortage: bool,
+    host_busy_ratio: Option<f32>,
     is_verbose: bool,
     is_profiling: bool,
     call_meter: CallMeter,
@@ -97,6 +98,7 @@ impl World {
             batch: Vec::new(),
             digest: FxHasher::default(),
             has_permanent_cpu_shortage: false,
+            host_busy_ratio: None,
             is_verbose: false,
             is_profiling: false,
             call_meter: |call| {

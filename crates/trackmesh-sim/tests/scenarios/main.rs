@@ -4,6 +4,7 @@
 mod alternation;
 mod backpressure;
 mod backup_sources;
+mod batching;
 mod breaks;
 mod client_limits;
 mod client_moves;

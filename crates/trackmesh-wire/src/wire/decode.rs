@@ -114,6 +114,10 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             }
             Message::Session(SessionMessage::Overdue(super::Overdue { scope, tracks }))
         }
+        MessageType::Batching => Message::Session(SessionMessage::Batching(super::Batching {
+            interval: reader.read_duration("interval")?,
+            has_long_link: reader.read_bool("has_long_link")?,
+        })),
         MessageType::HostLoad => Message::Session(SessionMessage::HostLoad(super::HostLoad {
             input_delay: reader.read_duration("input_delay")?,
             run_percent: reader.read_u8()?,

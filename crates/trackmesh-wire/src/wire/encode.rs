@@ -167,6 +167,11 @@ impl SessionMessage<'_> {
                 body.write_duration(*lag);
                 MessageType::LinkLag
             }
+            Self::Batching(batching) => {
+                body.write_duration(batching.interval);
+                body.push(batching.has_long_link.into());
+                MessageType::Batching
+            }
             Self::HostLoad(load) => {
                 body.write_duration(load.input_delay);
                 body.extend([load.run_percent, load.is_slow.into()]);

@@ -72,6 +72,7 @@ pub(super) enum MessageType {
     Backlog = 0x63,
     HostLoad = 0x64,
     Busy = 0x65,
+    Batching = 0x66,
     PublishGrant = 0x68,
     TokenRefused = 0x69,
     Leaf = 0x6c,
@@ -120,6 +121,15 @@ impl Health {
             (self.shortage_distance > 0).then_some(self.shortage_distance)
         }
     }
+}
+
+/// What decides how long the receiver may batch running records (L10).
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Batching {
+    /// The time between two batches that the sender asks for, or zero.
+    pub interval: Duration,
+    /// Whether the sender has a link with a long round trip.
+    pub has_long_link: bool,
 }
 
 /// What a transit relay tells its equals, which compare themselves with it (R13).
@@ -242,6 +252,8 @@ pub enum SessionMessage<'a> {
     Health(Health),
     /// Only between relays that are no edges.
     HostLoad(HostLoad),
+    /// Only from a relay. It holds until the next one.
+    Batching(Batching),
     /// The sender's monotonic time, and the delay that it measures in the other direction (L6).
     Clock {
         time_ms: u64,

@@ -21,8 +21,8 @@ pub use codec::{Reader, WireError, Writer};
 pub use group_runs::GroupRun;
 pub use hello::Hello;
 pub use message::{
-    DenialEntry, Edit, Expiry, FIRST_OPTIONAL_TYPE, Fetch, FetchRange, GapRange, Health, HostLoad, JoinPoint,
-    Message, Overdue, Pause, Resume, SessionMessage, Token, TrackMessage, UnparkRun,
+    Batching, DenialEntry, Edit, Expiry, FIRST_OPTIONAL_TYPE, Fetch, FetchRange, GapRange, Health, HostLoad,
+    JoinPoint, Message, Overdue, Pause, Resume, SessionMessage, Token, TrackMessage, UnparkRun,
 };
 pub use parameters::Parameters;
 pub use query::{DeliveryState, Outage, PastStall, Query, QueryBody, SeekTarget, Tombstone};

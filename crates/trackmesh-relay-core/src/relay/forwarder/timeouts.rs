@@ -14,6 +14,10 @@ use crate::store::{TrackId, Usage};
 use crate::timer::Timer;
 use crate::{OriginId, Prefix};
 
+/// While a relay batches, it keeps other origins' records for only this fraction of `retention`, which covers a failover.
+/// A longer break is repaired from the origin (`journal/batching.md`).
+const TRANSIT_RETENTION_DIVISOR: u32 = 5;
+
 impl Forwarder {
     pub fn advance_sweep(&mut self, context: &mut Context) {
         self.fan_out.list_lagging_sessions(context.now);
@@ -104,6 +108,14 @@ impl Forwarder {
         self.report_lagging_suppliers(context, id);
         if self.inbound_state.awaits_tail(id) {
             self.events.push_back(ForwarderEvent::TailAwaited(id));
+        }
+        if context.deferred.is_batching()
+            && context.timers.cache_duration.is_zero()
+            && self.inbound_state.get_local_state(id) == LocalState::Absent
+            && !self.inbound_state.store[id].origins.contains(&self.inbound_state.local_origin)
+        {
+            let max_age = context.timers.retention / TRANSIT_RETENTION_DIVISOR;
+            self.inbound_state.store.evict_unread_records(context, &self.fan_out, id, max_age);
         }
         self.inbound_state.store.expire_records(context, &self.fan_out, id);
         self.inbound_state.fan_in.update_suppliers(id, |requester, entry| {

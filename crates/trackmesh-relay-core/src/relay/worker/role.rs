@@ -91,6 +91,10 @@ impl Role for WorkerRole<'_> {
         self.relay.compute_heartbeat_need(node, session, &self.shard[session.id.into()])
     }
 
+    fn get_batch_interval(&self, node: &Node) -> Duration {
+        self.relay.get_batch_interval(node)
+    }
+
     fn count_links(&self) -> usize {
         self.relay.count_links()
     }
