@@ -7,6 +7,7 @@ pub use trackmesh_client_core::{
     EndReason, Event, FetchError, Frame, Gap, ListingEvent, PublishError, PublisherCore, PublisherHealth,
     SourceState, SubscriberCore, SwitchError, TokenSizeError, TrackHandle, TrackOptions, WatcherCore,
 };
+pub use trackmesh_engine::cache::CacheBlock;
 pub use trackmesh_engine::{
     Alias, Authorizer, CacheShortfall, ClientConfig, CloseCode, CloseReason, ConfigError, CpuLoad,
     CpuMonitor, Credential, DEFAULT_PRIORITY, EditError, EditId, Endpoint, Epoch, FetchId, GapReason, Grant,

@@ -12,6 +12,7 @@
 mod acceptor;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod allocator;
+mod block_reserve;
 mod config;
 mod diagnostics;
 mod dialler;

@@ -29,6 +29,7 @@ pub fn run_relay(config: Config) -> anyhow::Result<()> {
 async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     crate::allocator::configure_allocator();
+    crate::block_reserve::enable_block_reserve();
     let mut signals = Signals::register()?;
     let descriptor_limit = raise_descriptor_limit()?;
     let bind = |name, address| {

@@ -13,7 +13,7 @@
 use std::alloc::{self, Layout};
 use std::collections::BTreeSet;
 use std::ptr::NonNull;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use slab::Slab;
 
@@ -25,6 +25,32 @@ const SIZE_COUNT: usize = 7;
 const BLOCK_BYTES: usize = 1 << 20;
 /// A pool keeps one empty block for this many in use, so that a cache of steady size causes no page fault.
 const BLOCKS_PER_SPARE: usize = 16;
+
+/// The smallest that a system has.
+const PAGE_BYTES: usize = 4096;
+
+static BLOCK_SOURCE: OnceLock<fn() -> Option<CacheBlock>> = OnceLock::new();
+
+/// Memory for a large cache, which a driver may prepare on another thread. No decision depends on where it is from.
+#[derive(Debug)]
+pub struct CacheBlock(Allocation);
+
+impl CacheBlock {
+    /// Returns a block whose pages have all been written, so that its use causes no page fault.
+    pub fn allocate_resident() -> Self {
+        let memory = Allocation::new(BLOCK_BYTES);
+        for offset in (0..BLOCK_BYTES).step_by(PAGE_BYTES) {
+            // SAFETY: `memory` owns the byte at `offset` (1).
+            unsafe { memory.start.add(offset).write_volatile(0) };
+        }
+        Self(memory)
+    }
+
+    /// Has every cache of the process call `take_block` before it allocates a block. Only the first call has an effect.
+    pub fn set_source(take_block: fn() -> Option<Self>) {
+        _ = BLOCK_SOURCE.set(take_block);
+    }
+}
 
 /// Uninitialised bytes.
 #[derive(Debug)]
@@ -100,7 +126,8 @@ impl Pool {
         let size_index = find_size_index(slot_bytes);
         let PoolState { blocks, open_blocks, spare_memory } = &mut *self.lock_state();
         let block_index = open_blocks[size_index].first().copied().unwrap_or_else(|| {
-            let memory = spare_memory.pop().unwrap_or_else(|| Allocation::new(BLOCK_BYTES));
+            let memory = spare_memory.pop().or_else(|| Some(BLOCK_SOURCE.get()?()?.0));
+            let memory = memory.unwrap_or_else(|| Allocation::new(BLOCK_BYTES));
             let free_slots = Vec::from_iter((0..(BLOCK_BYTES / slot_bytes) as u16).rev());
             let index = blocks.insert(Block { memory, free_slots });
             open_blocks[size_index].insert(index);

@@ -14,5 +14,6 @@ use std::sync::atomic::AtomicU32;
 pub use buffer::{prefetch, prefetch_for_write, prefetch_slice};
 pub use group_index::GroupIndex;
 pub use log::{Log, Retention};
+pub use memory::CacheBlock;
 pub use prefetch_list::PrefetchList;
 pub use segment::{CachedRecord, MAX_SEGMENT_BYTES, RecordRun, Segment, SegmentWriter, TrackStatus};
