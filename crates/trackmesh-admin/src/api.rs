@@ -169,6 +169,9 @@ pub(crate) fn check_readiness(relay: &dyn Relay) -> Result<(), &'static str> {
     if relay.get_tls().is_some_and(|tls| tls.expires_at <= SystemTime::now()) {
         return Err("the certificate has expired");
     }
+    if relay.lacks_first_links() {
+        return Err("starting, with fewer links than a peer's `min_count` or `count`");
+    }
     relay.read_core(|core, _| core.is_ready()).then_some(()).ok_or("starting, draining or isolated")
 }
 
@@ -206,7 +209,7 @@ pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
 }
 
 fn list_warnings(relay: &dyn Relay, metrics: &Metrics, congestion_control: Option<&str>) -> Vec<String> {
-    let mut warnings = Vec::new();
+    let mut warnings = relay.list_discovery_warnings();
     if metrics.gauges["relay_id_conflicts"] > 0 {
         warnings.push("two live relays have the same id; the log names it".into());
     }

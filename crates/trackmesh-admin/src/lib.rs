@@ -52,8 +52,11 @@ pub trait Relay: Send + Sync + 'static {
     fn get_token_verifier(&self) -> Option<Arc<TokenVerifier>>;
     /// Returns the TCP congestion control algorithm of new sessions, if it is known.
     fn get_congestion_control(&self) -> Option<String>;
-    /// Returns the addresses that the relay is configured to dial.
+    /// Returns the addresses that the relay is configured to dial, or has selected from a name.
     fn list_peer_addresses(&self) -> Vec<String>;
+    /// Returns whether the relay has not had the `min_count` links of some peer's name since its start.
+    fn lacks_first_links(&self) -> bool;
+    fn list_discovery_warnings(&self) -> Vec<String>;
     fn get_outages(&self) -> &Outages;
     fn get_gateways(&self) -> &GatewayRegistry;
     /// Calls `inspect` once, with the state machine locked. `inspect` only copies.

@@ -14,6 +14,7 @@ use trackmesh_service::log_limited;
 use trackmesh_transport::{Connector, DialEvent, Resolver};
 
 use crate::config::{PeerConfig, RemoteAddress};
+use crate::discovery::spawn_discovery;
 use crate::handshake::{PeerIdentity, dial_peer};
 use crate::io::Connection;
 use crate::relay::Relay;
@@ -22,24 +23,47 @@ use crate::session::{Session, close_session};
 /// How long the link to a removed peer stays, so that a peer added by the same reload connects first.
 const REMOVAL_DELAY: Duration = Duration::from_secs(2);
 
-/// One task for each peer. Dropping a sender ends its task.
+/// One task for each peer, by its address and whether that has a `count`. It is `None` before the first update.
 #[derive(Default)]
-pub(crate) struct Diallers(FxHashMap<RemoteAddress, watch::Sender<PeerConfig>>);
+pub(crate) struct Diallers(Option<FxHashMap<(RemoteAddress, bool), PeerHandle>>);
 
 impl Diallers {
     /// Starts, updates and stops tasks to match the configuration of `relay`.
     pub fn update_peers(&mut self, relay: &Arc<Relay>) {
-        let mut previous = std::mem::take(&mut self.0);
+        let is_starting = self.0.is_none();
+        let (mut previous, handles) =
+            (self.0.take().unwrap_or_default(), self.0.insert(FxHashMap::default()));
         for peer in &relay.get_config().peers {
-            let sender = previous.remove(&peer.address).unwrap_or_else(|| {
-                let (sender, receiver) = watch::channel(peer.clone());
-                tokio::spawn(Dialler { relay: relay.clone(), peer: receiver }.run());
-                sender
+            let key = (peer.address.clone(), peer.count.is_some());
+            let handle = previous.remove(&key).unwrap_or_else(|| match peer.count {
+                Some(_) => spawn_discovery(relay, peer, is_starting),
+                None => spawn_dialler(relay, peer),
             });
-            sender.send_if_modified(|current| std::mem::replace(current, peer.clone()) != *peer);
-            self.0.insert(peer.address.clone(), sender);
+            handle.update_peer(peer);
+            handles.insert(key, handle);
         }
     }
+}
+
+/// Dropping it ends the peer's task.
+pub(crate) struct PeerHandle(watch::Sender<PeerConfig>);
+
+impl PeerHandle {
+    /// Also returns the task's end.
+    pub fn create(peer: &PeerConfig) -> (Self, watch::Receiver<PeerConfig>) {
+        let (sender, receiver) = watch::channel(peer.clone());
+        (Self(sender), receiver)
+    }
+
+    pub fn update_peer(&self, peer: &PeerConfig) {
+        self.0.send_if_modified(|current| std::mem::replace(current, peer.clone()) != *peer);
+    }
+}
+
+pub(crate) fn spawn_dialler(relay: &Arc<Relay>, peer: &PeerConfig) -> PeerHandle {
+    let (handle, peer) = PeerHandle::create(peer);
+    tokio::spawn(Dialler { relay: relay.clone(), peer }.run());
+    handle
 }
 
 struct Dialler {
@@ -114,7 +138,7 @@ impl Dialler {
     }
 
     async fn open_session(&mut self, connection: Connection, identity: PeerIdentity) -> Session {
-        let PeerConfig { address: RemoteAddress(address), cost, max_lag } =
+        let PeerConfig { address: RemoteAddress(address), cost, max_lag, .. } =
             self.peer.borrow_and_update().clone();
         let link_cost = cost.map(NonZeroU32::get);
         let options = SessionOptions { is_dialler: true, link_cost, max_lag, ..Default::default() };

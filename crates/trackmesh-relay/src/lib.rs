@@ -16,6 +16,7 @@ mod block_reserve;
 mod config;
 mod diagnostics;
 mod dialler;
+mod discovery;
 mod handshake;
 mod handshake_pool;
 mod io;

@@ -20,7 +20,8 @@ use trackmesh_proto::{
 use trackmesh_service::log_limited;
 use trackmesh_transport::{read_clock, read_cpu_limit};
 
-use crate::Config;
+use crate::config::{Config, PeerConfig};
+use crate::discovery::DiscoveryStatus;
 use crate::handshake_pool::HandshakePool;
 use crate::io::IoDriver;
 
@@ -34,6 +35,8 @@ pub(crate) struct Relay {
     pub open_connections: watch::Sender<()>,
     pub outages: Outages,
     pub gateways: GatewayRegistry,
+    /// One for each peer with a `count`, until its sender is dropped.
+    pub discoveries: Mutex<Vec<watch::Receiver<DiscoveryStatus>>>,
     pub handshake_pool: HandshakePool,
     config: Arc<CurrentConfig>,
     pub bound_listen_address: SocketAddr,
@@ -66,6 +69,7 @@ impl Relay {
             open_connections,
             outages: Outages::default(),
             gateways: GatewayRegistry::default(),
+            discoveries: Mutex::default(),
             handshake_pool: HandshakePool::new(max_threads),
             config,
             bound_listen_address,
@@ -103,11 +107,25 @@ impl Relay {
         has_changed
     }
 
+    pub fn is_own_address(&self, address: &str) -> bool {
+        self.own_addresses.lock().contains(address)
+    }
+
+    /// Returns what `read` returns for each name that has a `count`.
+    fn read_discoveries<T>(&self, read: impl Fn(&DiscoveryStatus) -> T) -> Vec<T> {
+        let mut discoveries = self.discoveries.lock();
+        discoveries.retain(|status| status.has_changed().is_ok());
+        discoveries.iter().map(|status| read(&status.borrow())).collect()
+    }
+
     fn update_protocol_config(&self) {
         let (config, mut own_addresses) = (self.get_config(), self.own_addresses.lock());
-        own_addresses.retain(|address| config.peers.iter().any(|peer| peer.address.0 == *address));
+        let addresses = trackmesh_admin::Relay::list_peer_addresses(self);
+        own_addresses.retain(|address| addresses.contains(address));
+        let is_own_peer =
+            |peer: &&PeerConfig| peer.count.is_none() && own_addresses.contains(&peer.address.0);
         let mut protocol_config = build_protocol_config(&config, self.bound_admin_address);
-        protocol_config.peer_count -= own_addresses.len();
+        protocol_config.peer_count -= config.peers.iter().filter(is_own_peer).count();
         self.driver.update_core(|core, now| core.update_config(now, protocol_config));
     }
 }
@@ -142,7 +160,17 @@ impl trackmesh_admin::Relay for Relay {
     }
 
     fn list_peer_addresses(&self) -> Vec<String> {
-        self.get_config().peers.iter().map(|peer| peer.address.0.clone()).collect()
+        let mut addresses = self.read_discoveries(|status| status.dialled_addresses.clone()).concat();
+        addresses.extend(self.get_config().peers.iter().map(|peer| peer.address.0.clone()));
+        addresses
+    }
+
+    fn lacks_first_links(&self) -> bool {
+        self.read_discoveries(|status| status.is_starting).contains(&true)
+    }
+
+    fn list_discovery_warnings(&self) -> Vec<String> {
+        self.read_discoveries(|status| status.warnings.clone()).concat()
     }
 
     fn get_outages(&self) -> &Outages {
@@ -158,7 +186,10 @@ impl trackmesh_admin::Relay for Relay {
     }
 
     fn read_metrics(&self) -> Metrics {
-        self.driver.read_metrics()
+        let mut metrics = self.driver.read_metrics();
+        let missing_counts = self.read_discoveries(|status| status.missing_link_count as u64);
+        metrics.gauges.insert("missing_links", missing_counts.iter().sum());
+        metrics
     }
 }
 

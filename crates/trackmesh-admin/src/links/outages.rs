@@ -53,6 +53,11 @@ impl Outages {
         self.dials.lock().insert(address.into(), Dial { peer: Some(peer.into()), ..Dial::default() });
     }
 
+    /// Returns the relay that has last answered at `address`.
+    pub fn get_peer(&self, address: &str) -> Option<String> {
+        self.dials.lock().get(address)?.peer.clone()
+    }
+
     pub fn record_connection(&self, address: &str, session: u64) {
         self.dials.lock().entry(address.into()).or_default().session = Some(session);
     }

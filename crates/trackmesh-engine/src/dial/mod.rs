@@ -6,9 +6,11 @@
 mod action;
 mod backoff;
 mod policy;
+mod selection;
 #[cfg(test)]
 mod tests;
 
 pub use action::{ConnectFailure, DialAction, Precondition, StopReason};
 pub use backoff::MAX_REDIAL_DELAY;
 pub use policy::DialPolicy;
+pub use selection::{AddressState, PeerSelection};

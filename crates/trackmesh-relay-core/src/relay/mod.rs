@@ -127,6 +127,16 @@ impl RelayCore {
         self.0.role.iter_neighbours(&self.0.node).any(|session| session.get_peer().name == id)
     }
 
+    /// Returns whether the link with relay `id` is usable, and that relay does not drain.
+    pub fn has_lasting_link(&self, id: &str) -> bool {
+        let relay = &self.0.role;
+        relay.iter_neighbours(&self.0.node).any(|session| {
+            session.get_peer().name == id
+                && session.is_usable
+                && !relay.recalls.has_received_goaway(session.id)
+        })
+    }
+
     /// True once neighbours and publishers have had time to connect (L3), false while it drains or is isolated.
     pub fn is_ready(&self) -> bool {
         matches!(self.0.role.phase, lifecycle::Phase::Ready) && !self.0.role.is_isolated(self.0.node.now())

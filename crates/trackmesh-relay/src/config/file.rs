@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::fs::File;
 use std::io::{self, Read};
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::{NonZeroU8, NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -64,13 +64,29 @@ pub(crate) struct PeerConfig {
     pub cost: Option<NonZeroU32>,
     #[serde(default, with = "humantime_serde")]
     pub max_lag: Option<Duration>,
+    /// With how many of the relays at the addresses of a name to link.
+    pub count: Option<NonZeroU8>,
+    pub min_count: Option<u8>,
+}
+
+impl PeerConfig {
+    pub fn get_count(&self) -> usize {
+        self.count.map_or(1, |count| count.get().into())
+    }
+
+    /// Returns the links without which the relay does not become ready.
+    pub fn get_min_count(&self) -> usize {
+        self.min_count.map_or(self.get_count(), Into::into)
+    }
 }
 
 impl Display for PeerConfig {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { address, cost, max_lag } = self;
+        let Self { address, cost, max_lag, count, min_count } = self;
         formatter.write_str(&address.0)?;
         cost.iter().try_for_each(|cost| write!(formatter, " cost={cost}"))?;
+        count.iter().try_for_each(|count| write!(formatter, " count={count}"))?;
+        min_count.iter().try_for_each(|count| write!(formatter, " min_count={count}"))?;
         max_lag.iter().try_for_each(|max_lag| write!(formatter, " max_lag={max_lag:?}"))
     }
 }

@@ -102,7 +102,8 @@ impl Flags {
             keys.push("auth.token_audiences");
         }
         if !self.peer.is_empty() {
-            let create_peer = |address| PeerConfig { address, cost: None, max_lag: None };
+            let create_peer =
+                |address| PeerConfig { address, cost: None, max_lag: None, count: None, min_count: None };
             settings.peers = self.peer.into_iter().map(create_peer).collect();
             keys.push("peers");
         }

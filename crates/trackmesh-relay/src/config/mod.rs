@@ -158,7 +158,7 @@ impl Config {
             shared_settings: summary::list_shared_settings(&settings),
             protocol: RelayConfig {
                 transit_cost: settings.transit_cost.unwrap_or_default(),
-                peer_count: settings.peers.len(),
+                peer_count: settings.peers.iter().map(PeerConfig::get_min_count).sum(),
                 // A failure is reported at start-up.
                 session_descriptor_count: raise_descriptor_limit()
                     .map_or(usize::MAX, count_session_descriptors),
@@ -210,10 +210,23 @@ impl Config {
 
     fn check_peers(&self) -> Result<(), SettingError> {
         let mut addresses = FxHashSet::default();
-        for (index, PeerConfig { address: RemoteAddress(address), .. }) in self.peers.iter().enumerate() {
+        for (index, peer @ PeerConfig { address: RemoteAddress(address), .. }) in
+            self.peers.iter().enumerate()
+        {
             let key = format!("peers.{index}.address");
             if !addresses.insert(address) {
                 return Err(SettingError::new(key, anyhow!("peer {address} is listed twice")));
+            }
+            if peer.count.is_some() && address.parse::<SocketAddr>().is_ok() {
+                return Err(SettingError::new(
+                    key,
+                    anyhow!("`count` requires a DNS name, and {address} is none"),
+                ));
+            }
+            if peer.min_count.is_some_and(|min_count| peer.count.is_none_or(|count| min_count > count.get()))
+            {
+                let error = anyhow!("`min_count` requires a `count` that is at least as high");
+                return Err(SettingError::new(format!("peers.{index}.min_count"), error));
             }
             if self.tls.is_none() && address.parse().is_ok_and(|address| !is_loopback(address)) {
                 return Err(require_tls(&key, &format!("the non-loopback peer {address}")));
@@ -230,7 +243,8 @@ impl fmt::Display for Config {
             (Some(_), None) => "TLS, relays only (no token key)",
             (Some(_), Some(_)) => "TLS, relays and clients with a token",
         };
-        let Self { protocol: RelayConfig { id, peer_count, .. }, listen, admin, .. } = self;
+        let Self { protocol: RelayConfig { id, .. }, listen, admin, peers, .. } = self;
+        let peer_count = peers.len();
         write!(formatter, "id {id}, listen {listen}, admin {admin}, peers {peer_count}, {access}")
     }
 }

@@ -1,5 +1,9 @@
 //! Many relays and gateways as one fleet.
 
 mod deny_lists;
+#[cfg(target_os = "linux")]
+mod discovery;
 mod drift;
 mod monitoring;
+#[cfg(target_os = "linux")]
+mod scaling;

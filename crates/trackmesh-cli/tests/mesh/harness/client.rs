@@ -97,6 +97,19 @@ impl JsonSubscriber {
         });
     }
 
+    /// Reads all that has been printed and two more groups, and asserts that the synthetic `tracks` are continuous.
+    /// Returns the number in the first one's last payload.
+    #[track_caller]
+    pub fn assert_continuous_until_now(&mut self, tracks: &[&str]) -> u64 {
+        for line in self.process.take_printed_lines() {
+            self.history.record_event(&serde_json::from_str(&line).unwrap());
+        }
+        self.wait_for_frames(tracks);
+        tracks.iter().for_each(|track| self.history.assert_continuous(track));
+        let payload = &self.history.list_frames(tracks[0]).last().unwrap().payload;
+        str::from_utf8(payload.trim_ascii()).unwrap().parse().unwrap()
+    }
+
     /// Returns the first event after which `condition` holds.
     #[track_caller]
     pub fn receive_until(

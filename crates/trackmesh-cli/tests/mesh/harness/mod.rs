@@ -4,6 +4,8 @@ mod client;
 mod client_pair;
 mod credentials;
 mod history;
+#[cfg(target_os = "linux")]
+mod hub_name;
 mod list_server;
 mod process;
 mod relay;
@@ -13,6 +15,8 @@ use std::time::{Duration, Instant};
 pub use client::{JsonPublisher, JsonSubscriber, spawn_synthetic_publisher};
 pub use client_pair::{Clients, TRACKS};
 pub use credentials::{ConfigDirectory, Issuer, TLS_SETTINGS};
+#[cfg(target_os = "linux")]
+pub use hub_name::HubName;
 pub use list_server::ListServer;
 pub use process::{Output, Process, run_command};
 pub use relay::{Relay, ReservedAddress, reload_relay, start_chain, wait_for_agreement};

@@ -106,6 +106,11 @@ impl Process {
         self.stdout_lines.recv_timeout(TIMEOUT).expect("a line on stdout")
     }
 
+    /// Returns the lines of stdout that have arrived, without waiting.
+    pub fn take_printed_lines(&self) -> Vec<String> {
+        self.stdout_lines.try_iter().collect()
+    }
+
     /// Returns everything written to stderr so far.
     pub fn get_stderr(&self) -> String {
         self.stderr.lock().unwrap().clone()

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::process::Command;
 
 use nix::sys::signal::Signal;
 use serde_json::Value;
@@ -21,10 +22,27 @@ pub struct ReservedAddress {
 
 impl ReservedAddress {
     pub fn reserve() -> Self {
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
-        socket.set_reuse_address(true).unwrap();
-        Self { address: socket.local_addr().unwrap().as_socket().unwrap().to_string(), _socket: socket }
+        Self::bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap()
+    }
+
+    /// Returns one port, and its reservations on `127.0.1.1` and the following addresses.
+    #[cfg(target_os = "linux")]
+    pub fn reserve_on_several_hosts<const COUNT: usize>() -> (u16, [Self; COUNT]) {
+        wait_for_value("a port is free on each address", || {
+            let (mut port, mut reservations) = (0, Vec::new());
+            for host in 1..=COUNT as u8 {
+                let reservation = reservations.push_mut(Self::bind(([127, 0, 1, host], port).into()).ok()?);
+                port = reservation.address.parse::<SocketAddr>().unwrap().port();
+            }
+            Some((port, reservations.try_into().ok()?))
+        })
+    }
+
+    fn bind(address: SocketAddr) -> std::io::Result<Self> {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        socket.bind(&address.into())?;
+        socket.set_reuse_address(true)?;
+        Ok(Self { address: socket.local_addr()?.as_socket().unwrap().to_string(), _socket: socket })
     }
 }
 
@@ -55,11 +73,21 @@ impl Relay {
 
     /// Starts a relay on `listen` without waiting for it.
     pub fn spawn(id: &str, listen: ReservedAddress, flags: &[&str]) -> Self {
+        Self::spawn_with_command(Process::create_command(env!("CARGO_BIN_EXE_trackmesh")), id, listen, flags)
+    }
+
+    /// Like [`Self::spawn`], with a `command` that runs `trackmesh`.
+    pub fn spawn_with_command(
+        mut command: Command,
+        id: &str,
+        listen: ReservedAddress,
+        flags: &[&str],
+    ) -> Self {
         let admin = ReservedAddress::reserve();
         let (address, admin_address) = (listen.address.clone(), admin.address.clone());
         let arguments = ["relay", "--id", id, "--listen", &address, "--admin", &admin_address];
         let arguments: Vec<_> = arguments.iter().chain(flags).map(ToString::to_string).collect();
-        let process = Process::spawn(&arguments);
+        let process = Process::spawn_command(command.args(&arguments));
         Self { id: id.into(), address, admin_address, process, arguments, _reservations: [listen, admin] }
     }
 
@@ -124,6 +152,15 @@ impl Relay {
                 BTreeSet::from_iter(groups.iter().map(|group| group["targets"][0].as_str().unwrap()));
             (addresses == expected).then(|| groups.clone())
         })
+    }
+
+    /// Waits until this relay's links are exactly those with the sorted `peers`.
+    #[track_caller]
+    pub fn wait_for_links(&self, peers: &[&str]) {
+        wait_until(&format!("relay {} has the links {peers:?}", self.id), || {
+            let sessions = self.list_sessions().into_iter().filter(|session| session.kind == "relay");
+            BTreeSet::from_iter(sessions.map(|session| session.peer)).iter().eq(peers)
+        });
     }
 
     pub fn find_session(&self, peer: &str) -> Option<SessionStatus> {

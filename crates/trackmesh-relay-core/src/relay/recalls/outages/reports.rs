@@ -79,6 +79,10 @@ impl Recalls {
         self.outages.reports.insert(session, Report::Drain);
     }
 
+    pub fn has_received_goaway(&self, session: SessionId) -> bool {
+        matches!(self.outages.reports.get(&session), Some(Report::Drain))
+    }
+
     /// Handles `LAST_PARTITION`, which precedes a subscriber's `RECALL`.
     pub fn handle_last_partition(
         &mut self,
