@@ -99,4 +99,10 @@ impl<'a> Batch<'a> {
         self.record_bytes += byte_count;
         byte_count
     }
+
+    #[inline(always)]
+    pub fn write_encoded_chunk(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+        self.record_bytes += bytes.len();
+    }
 }

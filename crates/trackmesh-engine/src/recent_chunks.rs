@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::cache::{RecordRun, prefetch_slice};
+use crate::wire::{Chunk, Reader};
 use crate::{Alias, Seq, Timestamp};
 
 /// A reader that is this far behind takes several records from each visit to a log, which costs no more for each.
@@ -18,7 +19,8 @@ const MAX_BLOCK_COUNT: usize = 2048;
 const MAX_RECORD_BYTES: usize = 1024;
 /// The same limit for a chunk of small records.
 const MAX_CHUNK_BYTES: usize = 4096;
-const HEADER_BYTES: usize = 32;
+/// `first_seq`, `arrival` and the counts of a chunk.
+const HEADER_BYTES: usize = 20;
 /// The processor prefetches the rest of a longer copy by itself.
 const MAX_PREFETCH_BYTES: usize = 512;
 /// How far ahead of the writes a block is prefetched.
@@ -35,7 +37,7 @@ pub struct RecentChunks {
 
 #[derive(Debug)]
 struct Block {
-    /// A header and the encoded records of each chunk.
+    /// A header for each chunk, and then the chunk as it is sent while it has not waited here.
     bytes: Vec<u8>,
     written_at: Timestamp,
 }
@@ -48,9 +50,11 @@ pub struct ChunkId {
     byte_count: u16,
 }
 
-/// A header and its records.
 #[derive(Clone, Copy)]
-pub struct StoredChunk<'a>(&'a [u8]);
+pub struct StoredChunk<'a> {
+    header: &'a [u8; HEADER_BYTES],
+    pub encoded_chunk: &'a [u8],
+}
 
 /// Consecutive live records of one track.
 pub struct RecentChunk<'a> {
@@ -70,18 +74,20 @@ impl RecentChunks {
         if run.bytes.len() > (MAX_RECORD_BYTES * run.record_count as usize).min(MAX_CHUNK_BYTES) {
             return None;
         }
-        let byte_count = HEADER_BYTES + run.bytes.len();
-        if self.blocks.back().is_none_or(|block| block.bytes.len() + byte_count > BLOCK_BYTES) {
+        let max_bytes = HEADER_BYTES + Chunk::MAX_HEADER_BYTES + run.bytes.len();
+        if self.blocks.back().is_none_or(|block| block.bytes.len() + max_bytes > BLOCK_BYTES) {
             self.add_block(arrival);
         }
         let block_number = self.first_number.wrapping_add(self.blocks.len() as u32 - 1);
         let block = self.blocks.back_mut()?;
-        let id = ChunkId { block_number, offset: block.bytes.len() as u16, byte_count: byte_count as u16 };
-        let counts =
-            u64::from(queue_delay) | run.record_count << 8 | run.frame_count << 16 | run.payload_bytes << 24;
-        let header = [alias.0, first_seq.0, arrival.as_micros(), counts].map(u64::to_le_bytes);
-        block.bytes.extend_from_slice(header.as_flattened());
-        block.bytes.extend_from_slice(run.bytes);
+        let (offset, mut header) = (block.bytes.len() as u16, [0; HEADER_BYTES]);
+        header[..8].copy_from_slice(&first_seq.0.to_le_bytes());
+        header[8..16].copy_from_slice(&arrival.as_micros().to_le_bytes());
+        header[16..18].copy_from_slice(&(run.payload_bytes as u16).to_le_bytes());
+        (header[18], header[19]) = (run.record_count as u8, run.frame_count as u8);
+        block.bytes.extend_from_slice(&header);
+        let byte_count = HEADER_BYTES + run.to_chunk(alias, queue_delay).encode(&mut block.bytes);
+        let id = ChunkId { block_number, offset, byte_count: byte_count as u16 };
         block.written_at = arrival;
         // The block was last used a quarter of a second ago, and a store that misses delays every later one.
         let next_bytes = block.bytes.spare_capacity_mut().get(WRITE_AHEAD_BYTES..).unwrap_or_default();
@@ -137,26 +143,38 @@ impl RecentChunks {
         let block = self.blocks.get(id.block_number.wrapping_sub(self.first_number) as usize)?;
         let bytes = &block.bytes[id.offset.into()..][..id.byte_count.into()];
         prefetch_slice(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
-        Some(StoredChunk(bytes))
+        bytes.split_first_chunk().map(|(header, encoded_chunk)| StoredChunk { header, encoded_chunk })
     }
 }
 
 impl<'a> StoredChunk<'a> {
     #[inline]
-    pub fn decode(self) -> RecentChunk<'a> {
-        let (header, bytes) =
-            self.0.split_first_chunk::<HEADER_BYTES>().expect("`push` has written a header");
-        let [alias, first_seq, arrival, counts] =
-            std::array::from_fn(|index| u64::from_le_bytes(header.as_chunks().0[index]));
-        let (record_count, frame_count, payload_bytes) =
-            (counts >> 8 & 0xff, counts >> 16 & 0xff, counts >> 24);
-        RecentChunk {
-            alias: Alias(alias),
-            first_seq: Seq(first_seq),
-            arrival: Timestamp::from_micros(arrival),
-            queue_delay: counts as u8,
-            run: RecordRun { bytes, record_count, frame_count, payload_bytes },
+    pub fn get_first_seq(self) -> Seq {
+        Seq(u64::from_le_bytes(self.header.as_chunks().0[0]))
+    }
+
+    #[inline]
+    pub fn get_arrival(self) -> Timestamp {
+        Timestamp::from_micros(u64::from_le_bytes(self.header.as_chunks().0[1]))
+    }
+
+    /// Returns the counts of its records, without their bytes.
+    #[inline]
+    pub fn get_totals(self) -> RecordRun<'static> {
+        let [.., low_byte, high_byte, record_count, frame_count] = *self.header;
+        RecordRun {
+            bytes: &[],
+            record_count: record_count.into(),
+            frame_count: frame_count.into(),
+            payload_bytes: u16::from_le_bytes([low_byte, high_byte]).into(),
         }
+    }
+
+    #[inline]
+    pub fn decode(self) -> Chunk<'a> {
+        let mut reader = Reader::new(self.encoded_chunk);
+        let chunk = Chunk::decode_header(&mut reader).expect("`push` has encoded the chunk");
+        Chunk { bytes: &self.encoded_chunk[self.encoded_chunk.len() - reader.len()..], ..chunk }
     }
 }
 
@@ -175,15 +193,15 @@ mod tests {
             chunks.push(&RecentChunk { alias, first_seq, arrival, queue_delay: 255, run }).unwrap()
         }));
         for (index, id) in (0..).zip(ids) {
-            let Some(RecentChunk { alias, first_seq, arrival, queue_delay, run }) =
-                chunks.prefetch(id).map(StoredChunk::decode)
-            else {
+            let Some(chunk) = chunks.prefetch(id) else {
                 assert!(to_time(index) + MAX_AGE <= to_time(10_000), "chunk {index} has expired early");
                 continue;
             };
+            let (Chunk { alias, queue_delay, bytes, .. }, run) = (chunk.decode(), chunk.get_totals());
+            let (first_seq, arrival) = (chunk.get_first_seq(), chunk.get_arrival());
             assert_eq!((alias.0, first_seq.0, arrival, queue_delay), (index, index + 1, to_time(index), 255));
             assert_eq!((run.record_count, run.frame_count, run.payload_bytes), (32, index % 33, index));
-            assert!(index > 7_000 && run.bytes == &[index as u8; 500][..index as usize % 500]);
+            assert!(index > 7_000 && bytes == &[index as u8; 500][..index as usize % 500]);
         }
         chunks.trim_memory(to_time(20_000));
         assert_eq!(chunks.blocks.capacity(), 0);

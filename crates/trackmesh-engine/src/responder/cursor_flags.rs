@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::cache::prefetch_slice;
+use crate::cache::prefetch;
 use crate::store::EntryId;
 
 /// The cursor is in one of the scheduler's queues of cursors.
@@ -31,7 +31,7 @@ impl CursorFlags {
 
     #[inline]
     pub fn prefetch(&self, entry: EntryId) {
-        prefetch_slice(self.0.get(entry.index()..=entry.index()).unwrap_or_default());
+        self.0.get(entry.index()).inspect(|flags| prefetch(*flags));
     }
 
     /// Returns false if the cursor has sent all that the store has for it.

@@ -7,7 +7,7 @@ use crate::Timestamp;
 use crate::batch::Batch;
 use crate::cache::RecordRun;
 use crate::context::Context;
-use crate::recent_chunks::{RecentChunks, StoredChunk};
+use crate::recent_chunks::{ChunkId, RecentChunks, StoredChunk};
 use crate::store::EntryId;
 use crate::wire::Chunk;
 
@@ -22,40 +22,79 @@ impl Responder {
         chunks: &RecentChunks,
         batch: &mut Batch<'_>,
     ) {
-        let mut next_chunks: [_; PREFETCH_DISTANCE] =
-            std::array::from_fn(|index| self.prefetch_chunk(chunks, index));
-        let Some(first_chunk) = self.scheduler.chunks.front().map(|_| next_chunks[0]) else { return };
-        let (now, mut totals, mut chunk_bytes, mut index) = (context.now, RecordRun::default(), 0, 0);
-        first_chunk
-            .inspect(|chunk| context.statistics.lag.record(now.duration_since(chunk.decode().arrival)));
+        let Some((_, first_id)) = self.scheduler.chunks.front() else { return };
+        if let Some(chunk) = chunks.prefetch(*first_id) {
+            context.statistics.lag.record(context.now.duration_since(chunk.get_arrival()));
+        }
+        let (mut queue, mut totals) = (std::mem::take(&mut self.scheduler.chunks), RecordRun::default());
+        let start = batch.len();
+        while batch.has_capacity() && !queue.is_empty() {
+            let count = self.copy_chunks(context.now, chunks, queue.as_slices().0, &mut totals, batch);
+            queue.drain(..count);
+        }
+        if queue.is_empty() {
+            // This moves the queue to the start of its buffer, which is more likely to be in the CPU cache.
+            queue.clear();
+        }
+        self.scheduler.chunks = queue;
+        count_run(&totals, batch.len() - start, &mut self.state, &mut context.statistics);
+    }
+
+    /// Serves the leading chunks of `queue` while `batch` has capacity, and returns how many.
+    #[inline(never)]
+    fn copy_chunks(
+        &mut self,
+        now: Timestamp,
+        chunks: &RecentChunks,
+        queue: &[(EntryId, ChunkId)],
+        totals: &mut RecordRun<'_>,
+        batch: &mut Batch<'_>,
+    ) -> usize {
+        let mut next_chunks = [None; PREFETCH_DISTANCE];
+        for (next_chunk, queued_chunk) in next_chunks.iter_mut().zip(queue) {
+            *next_chunk = self.prefetch_chunk(chunks, *queued_chunk);
+        }
         // A later chunk is not late, and gains no `queue_delay` here.
         let delayed_until = now.saturating_sub(Chunk::DELAY_UNIT.min(self.policy.max_lag));
-        while batch.has_capacity()
-            && let Some((entry, _)) = self.scheduler.chunks.pop_front()
-        {
-            let next_chunk = self.prefetch_chunk(chunks, PREFETCH_DISTANCE - 1);
-            let chunk = std::mem::replace(&mut next_chunks[index % PREFETCH_DISTANCE], next_chunk);
-            index += 1;
+        for (index, &(entry, _)) in queue.iter().enumerate() {
+            if !batch.has_capacity() {
+                return index;
+            }
+            let chunk = next_chunks[index % PREFETCH_DISTANCE];
+            if let Some(queued_chunk) = queue.get(index + PREFETCH_DISTANCE) {
+                next_chunks[index % PREFETCH_DISTANCE] = self.prefetch_chunk(chunks, *queued_chunk);
+            }
             // The log serves a cursor that has changed since the chunk was queued, and a chunk that has expired.
-            if let Some(chunk) = chunk.map(StoredChunk::decode)
+            if let Some(chunk) = chunk
                 && self.scheduler.flags.is_steady(entry)
-                && self.cursors[entry].next_seq == chunk.first_seq
-                && let Some(queue_delay) = match chunk.arrival > delayed_until {
-                    true => Some(chunk.queue_delay),
-                    false => self.compute_queue_delay(now, entry, chunk.queue_delay, chunk.arrival),
+                && self.cursors[entry].next_seq == chunk.get_first_seq()
+                && match chunk.get_arrival() > delayed_until {
+                    true => {
+                        batch.write_encoded_chunk(chunk.encoded_chunk);
+                        true
+                    }
+                    false => self.try_write_delayed_chunk(now, entry, chunk, batch),
                 }
             {
                 debug_assert!(self.is_steady(entry));
-                self.cursors[entry].next_seq += chunk.run.record_count;
-                totals.frame_count += chunk.run.frame_count;
-                totals.payload_bytes += chunk.run.payload_bytes;
-                chunk_bytes += batch.write_chunk(&chunk.run.to_chunk(chunk.alias, queue_delay));
-            } else if self.cursors[entry].routes.has_live_stream() {
-                self.scheduler.push(Class::Live, entry);
+                let run = chunk.get_totals();
+                self.cursors[entry].next_seq += run.record_count;
+                totals.frame_count += run.frame_count;
+                totals.payload_bytes += run.payload_bytes;
+                self.finish_chunk(entry);
+            } else {
+                self.queue_chunk_cursor(entry);
             }
-            self.finish_chunk(entry);
         }
-        count_run(&totals, chunk_bytes, &mut self.state, &mut context.statistics);
+        queue.len()
+    }
+
+    #[inline(never)]
+    fn queue_chunk_cursor(&mut self, entry: EntryId) {
+        if self.cursors[entry].routes.has_live_stream() {
+            self.scheduler.push(Class::Live, entry);
+        }
+        self.finish_chunk(entry);
     }
 
     /// Replaces the queued chunks by their cursors, which can be ranked or parked.
@@ -75,23 +114,33 @@ impl Responder {
     }
 
     #[inline(always)]
-    fn prefetch_chunk<'a>(&self, chunks: &'a RecentChunks, index: usize) -> Option<StoredChunk<'a>> {
-        let (entry, id) = self.scheduler.chunks.get(index)?;
-        self.cursors.prefetch(*entry);
-        chunks.prefetch(*id)
+    fn prefetch_chunk<'a>(
+        &self,
+        chunks: &'a RecentChunks,
+        (entry, id): (EntryId, ChunkId),
+    ) -> Option<StoredChunk<'a>> {
+        self.scheduler.flags.prefetch(entry);
+        self.cursors.prefetch(entry);
+        chunks.prefetch(id)
     }
 
-    /// Returns `None` if a chunk that has arrived with `upstream_delay` may be late.
+    /// Adds the wait of `chunk` to its `queue_delay`. Returns false, and writes nothing, if it may be late.
     #[inline(never)]
-    fn compute_queue_delay(
+    fn try_write_delayed_chunk(
         &self,
         now: Timestamp,
         entry: EntryId,
-        upstream_delay: u8,
-        arrival: Timestamp,
-    ) -> Option<u8> {
-        let cursor = &self.cursors[entry];
-        let may_be_late = self.may_be_late(cursor, upstream_delay, now.duration_since(arrival));
-        (!may_be_late).then(|| cursor.get_queue_delay(now, upstream_delay, arrival))
+        chunk: StoredChunk<'_>,
+        batch: &mut Batch<'_>,
+    ) -> bool {
+        let (cursor, arrival, chunk) = (&self.cursors[entry], chunk.get_arrival(), chunk.decode());
+        if self.may_be_late(cursor, chunk.queue_delay, now.duration_since(arrival)) {
+            return false;
+        }
+        batch.write_chunk(&Chunk {
+            queue_delay: cursor.get_queue_delay(now, chunk.queue_delay, arrival),
+            ..chunk
+        });
+        true
     }
 }

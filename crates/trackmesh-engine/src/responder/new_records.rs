@@ -82,7 +82,7 @@ impl Responder {
     }
 
     /// Queues the cursor of the track of `records`, if it needs them. It does not load a steady cursor, or a starved one twice.
-    #[inline]
+    #[inline(always)]
     pub fn handle_records(&mut self, context: &mut Context, entry: EntryId, records: &NewRecords) {
         if self.scheduler.flags.is_live(entry) && !(records.is_repair || records.has_new_rate) {
             self.scheduler.backlog_trend.add_arrival(records.payload_bytes + records.frame_count);

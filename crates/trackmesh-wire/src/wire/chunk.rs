@@ -50,6 +50,8 @@ impl RecordTotals {
 
 impl<'a> Chunk<'a> {
     pub const MAX_RECORD_COUNT: u8 = 32;
+    /// The flags, two varints and `queue_delay`.
+    pub const MAX_HEADER_BYTES: usize = 22;
     /// It exceeds the wait for a flush, so a session that keeps up sends no delay.
     pub const DELAY_UNIT: Duration = Duration::from_millis(50);
 
@@ -127,15 +129,9 @@ impl<'a> Chunk<'a> {
     /// Adds the records to `totals`.
     #[inline(always)]
     pub fn decode_and_count(reader: &mut Reader<'a>, totals: &mut RecordTotals) -> Result<Self, WireError> {
-        let flags = reader.read_u8()?;
-        if flags & CHUNK_FLAG == 0 {
-            return Err(WireError::InvalidValue { field: "chunk flags", value: flags.into() });
-        }
-        let (alias, record_count) = (Alias(reader.read_varint()?), flags % Self::MAX_RECORD_COUNT + 1);
-        let first_seq = if flags & FIRST_SEQ_FLAG == 0 { None } else { Some(reader.read_seq("first_seq")?) };
-        let queue_delay = if flags & QUEUE_DELAY_FLAG == 0 { 0 } else { reader.read_u8()? };
+        let chunk = Self::decode_header(reader)?;
         let (mut records, mut byte_count) = (reader.clone(), 0);
-        for _ in 0..record_count {
+        for _ in 0..chunk.record_count {
             totals.add_record(&Record::decode(&mut records)?);
             byte_count = reader.len() - records.len();
             if byte_count > MAX_MESSAGE_BYTES {
@@ -145,7 +141,20 @@ impl<'a> Chunk<'a> {
                 });
             }
         }
-        Ok(Self { alias, first_seq, queue_delay, record_count, bytes: reader.read_bytes(byte_count)? })
+        Ok(Self { bytes: reader.read_bytes(byte_count)?, ..chunk })
+    }
+
+    /// Returns a chunk without `bytes`, which follow in `reader`.
+    #[inline(always)]
+    pub fn decode_header(reader: &mut Reader<'a>) -> Result<Self, WireError> {
+        let flags = reader.read_u8()?;
+        if flags & CHUNK_FLAG == 0 {
+            return Err(WireError::InvalidValue { field: "chunk flags", value: flags.into() });
+        }
+        let (alias, record_count) = (Alias(reader.read_varint()?), flags % Self::MAX_RECORD_COUNT + 1);
+        let first_seq = if flags & FIRST_SEQ_FLAG == 0 { None } else { Some(reader.read_seq("first_seq")?) };
+        let queue_delay = if flags & QUEUE_DELAY_FLAG == 0 { 0 } else { reader.read_u8()? };
+        Ok(Self { alias, first_seq, queue_delay, record_count, bytes: &[] })
     }
 }
 

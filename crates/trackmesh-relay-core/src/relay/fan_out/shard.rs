@@ -22,6 +22,9 @@ use crate::store::{PREFETCH_LENGTH, Readers, Track, TrackId, TrackStore};
 use crate::track_feed::{FeedPosition, TrackChange, TrackFeed};
 use crate::{Path, Prefix, Scope, Seq, Timestamp};
 
+/// The flags of this many readers are being loaded into the CPU cache while one is queued.
+const FLAG_PREFETCH_DISTANCE: usize = 12;
+
 #[derive(Debug, Default)]
 pub(in crate::relay) struct FanOutShard {
     /// A closed session has an empty responder, until its slot is reused.
@@ -34,6 +37,8 @@ pub(in crate::relay) struct FanOutShard {
     /// Whether it is a worker's, which learns of new records only after the core has stored them.
     reads_feed: bool,
     feed_position: FeedPosition,
+    /// The readers of a batch of the feed, each with the index of its entry.
+    feed_readers: Vec<(Reader, u32)>,
     /// Its cursors have been told of all records from before this time.
     pub(super) feed_read_at: Timestamp,
     pub(super) lagging_sessions: LaggingSessions,
@@ -228,7 +233,34 @@ impl FanOutShard {
             for stage in [PrefetchStage::Entries, PrefetchStage::Targets] {
                 entries.iter().for_each(|(id, _)| self.readers.prefetch(*id, stage));
             }
-            entries.iter().for_each(|(id, change)| self.apply_change(context, store, *id, change));
+            for entries in entries.split_inclusive(|(_, change)| !matches!(change, TrackChange::Records(_))) {
+                self.queue_feed_records(context, entries);
+                if let Some((id, change)) = entries.last()
+                    && !matches!(change, TrackChange::Records(_))
+                {
+                    self.apply_change(context, store, *id, change);
+                }
+            }
+        }
+    }
+
+    /// Applies the [`TrackChange::Records`] of `entries`. A track has a few readers here, so a loop for each would
+    /// mispredict its end, and overlap few cache misses.
+    #[inline(never)]
+    fn queue_feed_records(&mut self, context: &mut Context, entries: &[(TrackId, TrackChange)]) {
+        self.feed_readers.clear();
+        for ((id, _), index) in entries.iter().zip(0..) {
+            self.feed_readers.extend(self.readers.get_active(*id).iter().map(|reader| (*reader, index)));
+        }
+        for (position, &((slot, entry), index)) in self.feed_readers.iter().enumerate() {
+            if let Some(&((slot, entry), _)) = self.feed_readers.get(position + FLAG_PREFETCH_DISTANCE) {
+                self.sessions[slot].responder.prefetch_flags(entry);
+            }
+            if let (_, TrackChange::Records(records)) = &entries[index as usize]
+                && self.is_open[slot.index()]
+            {
+                self.sessions[slot].responder.handle_records(context, entry, records);
+            }
         }
     }
 
