@@ -4,10 +4,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinHandle;
 
 use crate::environment::Environment;
-use crate::frames::{FRAME_RATE, FrameHeader, Selector, read_clock, sleep_until};
+use crate::frames::{FRAME_RATE, FrameFormat, FrameHeader, Selector, read_clock, sleep_until};
 use crate::mesh::{Mesh, Topology};
 use crate::recorder::Recorder;
 use crate::systems::{Publisher, Subscriber, System};
@@ -15,6 +16,7 @@ use crate::systems::{Publisher, Subscriber, System};
 /// How far an unpaced publisher may be ahead of the slowest subscriber. Only Zenoh has end-to-end
 /// backpressure of its own, so the driver supplies it for every system.
 const UNPACED_WINDOW_FRAMES: u64 = 50_000;
+const CONCURRENT_CONNECT_COUNT: usize = 16;
 const MAX_BATCH_FRAMES: u64 = 256;
 /// Time for subscriptions and announcements to cross the mesh before the first frame.
 const SETTLE_DELAY: Duration = Duration::from_millis(300);
@@ -27,9 +29,10 @@ pub struct Workload {
     /// Cores for each relay; `None` is the system's default.
     pub core_count: Option<usize>,
     pub track_count: usize,
-    pub frame_bytes: usize,
-    /// Subscribers that take every track.
+    pub format: FrameFormat,
     pub subscriber_count: usize,
+    /// If set, each subscriber takes one track. Otherwise it takes all.
+    pub subscribers_per_track: Option<usize>,
     /// Whether frames are evenly spaced at [`FRAME_RATE`], open-loop.
     pub is_paced: bool,
 }
@@ -66,16 +69,25 @@ impl<'a> Driver<'a> {
         let mesh = Mesh::start(environment, system, workload.topology, core_count).await?;
         let mut driver =
             Self { recorders: Vec::new(), subscribers: Vec::new(), mesh, environment, system, workload };
-        for _ in 0..workload.subscriber_count {
-            driver.add_subscriber().await?;
-        }
+        let selectors = (0..workload.subscriber_count).map(|index| {
+            workload.subscribers_per_track.map_or(Selector::All, |divisor| Selector::Track(index / divisor))
+        });
+        let connections = stream::iter(selectors).map(|selector| driver.start_subscriber(selector));
+        (driver.subscribers, driver.recorders) =
+            connections.buffered(CONCURRENT_CONNECT_COUNT).try_collect().await?;
         Ok(driver)
+    }
+
+    async fn start_subscriber(&self, selector: Selector) -> Result<(Box<dyn Subscriber>, Arc<Recorder>)> {
+        let (mut subscriber, recorder) = self.connect_subscriber().await?;
+        recorder.lock_history().expected_tracks = selector.list_tracks(self.workload.track_count);
+        subscriber.edit_interest(selector, None).await?;
+        Ok((subscriber, recorder))
     }
 
     /// Adds a subscriber that takes every track.
     pub async fn add_subscriber(&mut self) -> Result<()> {
-        let (mut subscriber, recorder) = self.connect_subscriber().await?;
-        subscriber.edit_interest(Selector::All, None).await?;
+        let (subscriber, recorder) = self.start_subscriber(Selector::All).await?;
         self.subscribers.push(subscriber);
         self.recorders.push(recorder);
         Ok(())
@@ -83,7 +95,7 @@ impl<'a> Driver<'a> {
 
     /// Connects a subscriber with no interest, which the caller controls.
     pub async fn connect_subscriber(&self) -> Result<(Box<dyn Subscriber>, Arc<Recorder>)> {
-        let recorder = Recorder::new(self.workload.track_count, self.workload.frame_bytes);
+        let recorder = Recorder::new(self.workload.track_count, self.workload.format);
         let port = self.mesh.get_subscriber_port();
         Ok((self.system.connect_subscriber(self.environment, port, recorder.clone()).await?, recorder))
     }
@@ -126,7 +138,7 @@ impl Publication {
         let (_publisher, sequences) = (&mut self.task).await??;
         let deadline = read_clock() + DRAIN_TIMEOUT;
         for recorder in recorders {
-            let expected_count = sequences.end * recorder.lock_history().tracks.len() as u64;
+            let expected_count = sequences.end * recorder.lock_history().expected_tracks.len() as u64;
             while recorder.lock_history().frame_count < expected_count && read_clock() < deadline {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
@@ -183,8 +195,8 @@ impl Schedule {
                 if is_early {
                     sleep_until(scheduled_time).await;
                 }
-                let header = FrameHeader { track, sequence, scheduled_time };
-                batch.push((header, header.build_payload(self.workload.frame_bytes)));
+                let header = FrameHeader { track, sequence, scheduled_time, format: self.workload.format };
+                batch.push((header, header.build_payload()));
             }
         }
         unreachable!("the sequence range is unbounded")

@@ -21,12 +21,12 @@ pub struct Environment {
 
 impl Environment {
     /// Also restricts the calling thread, and the threads that it starts, to the driver's cores.
-    pub fn create() -> Result<Self> {
+    pub fn create(relay_core_count: Option<usize>) -> Result<Self> {
         let signer = TokenSigner::generate()?;
         let environment = Self {
             directory: TempDir::new()?,
             token: signer.issue_token(&Permissions::all_tracks(), CREDENTIAL_LIFETIME)?,
-            relay_cores: reserve_relay_cores()?,
+            relay_cores: reserve_relay_cores(relay_core_count)?,
         };
         signer.public_key.write_file(environment.get_path("token.pub"))?;
         let authority = CertificateAuthority::generate(CREDENTIAL_LIFETIME)?;
@@ -68,13 +68,18 @@ impl Environment {
     }
 }
 
-/// Takes half of the usable cores, at most eight, out of this thread's affinity and returns them.
-fn reserve_relay_cores() -> Result<Vec<usize>> {
+/// Takes `core_count` of the usable cores, or half and at most eight, out of this thread's affinity and returns them.
+fn reserve_relay_cores(core_count: Option<usize>) -> Result<Vec<usize>> {
     let mut driver_cores = sched_getaffinity(Pid::from_raw(0))?;
     let mut cores: Vec<usize> =
         (0..CpuSet::count()).filter(|core| driver_cores.is_set(*core) == Ok(true)).collect();
-    anyhow::ensure!(cores.len() >= 2, "the benchmark needs 2 cores, and has {}", cores.len());
-    let relay_cores = cores.split_off(cores.len() - (cores.len() / 2).min(8));
+    let core_count = core_count.unwrap_or((cores.len() / 2).min(8));
+    anyhow::ensure!(
+        (1..cores.len()).contains(&core_count),
+        "cannot reserve {core_count} of {} cores for the relays",
+        cores.len()
+    );
+    let relay_cores = cores.split_off(cores.len() - core_count);
     for core in &relay_cores {
         driver_cores.unset(*core)?;
     }

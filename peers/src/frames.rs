@@ -7,14 +7,12 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, Bytes};
 
 pub const FRAME_RATE: u64 = 30;
-/// Every 30th frame of a track starts a group, and so decodes alone.
-pub const GROUP_FRAMES: u64 = 30;
 pub const TRACKS_PER_MATCH: usize = 50;
 const HEADER_BYTES: usize = 20;
 const PATTERN_OFFSETS: usize = 4093;
 
 /// Random bytes. A frame's body is the slice at an offset that depends on its header.
-static PATTERN: LazyLock<Vec<u8>> = LazyLock::new(|| (0..1 << 16).map(|_| fastrand::u8(..)).collect());
+static PATTERN: LazyLock<Vec<u8>> = LazyLock::new(|| (0..1 << 18).map(|_| fastrand::u8(..)).collect());
 static CLOCK_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// Returns the time on the clock that publishers and subscribers share.
@@ -61,40 +59,73 @@ impl Selector {
     }
 }
 
+/// The sizes and groups of each track's frames.
+#[derive(Clone, Copy, Debug)]
+pub enum FrameFormat {
+    /// Frames of this many bytes, in groups of 1 s.
+    Uniform(usize),
+    /// 4.5 Mbit/s, with 200 KB keyframes and groups of 2 s, which start at different times in each track.
+    Video,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct FrameHeader {
     pub track: usize,
     /// The frame's index in its track.
     pub sequence: u64,
     pub scheduled_time: Duration,
+    pub format: FrameFormat,
+}
+
+impl FrameFormat {
+    pub fn get_mean_bytes(self) -> usize {
+        match self {
+            Self::Uniform(byte_count) => byte_count,
+            Self::Video => 18_750,
+        }
+    }
 }
 
 impl FrameHeader {
+    /// Returns whether the frame decodes alone.
     pub fn is_group_start(self) -> bool {
-        self.sequence.is_multiple_of(GROUP_FRAMES)
+        match self.format {
+            FrameFormat::Uniform(_) => self.sequence.is_multiple_of(FRAME_RATE),
+            FrameFormat::Video => self.sequence == 0 || self.is_video_keyframe(),
+        }
     }
 
-    pub fn build_payload(self, frame_bytes: usize) -> Bytes {
-        let mut payload = Vec::with_capacity(frame_bytes);
+    fn is_video_keyframe(self) -> bool {
+        (self.sequence + 23 * (self.track as u64 + 1)).is_multiple_of(2 * FRAME_RATE)
+    }
+
+    pub fn build_payload(self) -> Bytes {
+        let mut payload = Vec::with_capacity(HEADER_BYTES + self.get_body().len());
         payload.put_u32(self.track as u32);
         payload.put_u64(self.sequence);
         payload.put_u64(self.scheduled_time.as_nanos() as u64);
-        payload.put_slice(self.get_body(frame_bytes));
+        payload.put_slice(self.get_body());
         payload.into()
     }
 
     /// Returns the header if `payload` is intact and belongs to the track named `track_name`.
-    pub fn check_payload(track_name: &str, mut payload: &[u8], frame_bytes: usize) -> Option<Self> {
+    pub fn check_payload(track_name: &str, mut payload: &[u8], format: FrameFormat) -> Option<Self> {
         let header = Self {
             track: payload.try_get_u32().ok()? as usize,
             sequence: payload.try_get_u64().ok()?,
             scheduled_time: Duration::from_nanos(payload.try_get_u64().ok()?),
+            format,
         };
         let named_track: usize = track_name.rsplit_once('-')?.1.parse().ok()?;
-        (named_track == header.track && payload == header.get_body(frame_bytes)).then_some(header)
+        (named_track == header.track && payload == header.get_body()).then_some(header)
     }
 
-    fn get_body(self, frame_bytes: usize) -> &'static [u8] {
+    fn get_body(self) -> &'static [u8] {
+        let frame_bytes = match self.format {
+            FrameFormat::Uniform(byte_count) => byte_count,
+            FrameFormat::Video if self.is_video_keyframe() => 200_000,
+            FrameFormat::Video => 15_678,
+        };
         let offset = (self.track * 31).wrapping_add(self.sequence as usize) % PATTERN_OFFSETS;
         &PATTERN[offset..][..frame_bytes - HEADER_BYTES]
     }

@@ -16,7 +16,7 @@ use clap::{Parser, ValueEnum};
 
 use crate::environment::Environment;
 use crate::experiments::roofline::measure_roofline;
-use crate::experiments::{Case, Experiment, Metrics, Timing};
+use crate::experiments::{CAPACITY_METRIC, Case, Experiment, Metrics, Timing};
 use crate::report::{Sample, format_value};
 use crate::systems::SystemName;
 
@@ -33,6 +33,12 @@ struct Args {
     rounds: u32,
     #[command(flatten)]
     timing: Timing,
+    /// How many of the usable cores the relays get; the driver gets the rest [default: half, at most 8]
+    #[arg(long)]
+    relay_cores: Option<usize>,
+    /// The expected result of a search for a capacity, near which its first round starts
+    #[arg(long)]
+    first_capacity: Option<f64>,
     /// Write every sample to this CSV file
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -51,6 +57,13 @@ struct Results {
 }
 
 impl Results {
+    fn find_last_capacity(&self, case: &str, system: &str) -> Option<f64> {
+        let is_match = |sample: &&Sample| {
+            sample.case == case && sample.system == system && sample.metric == CAPACITY_METRIC
+        };
+        self.samples.iter().rfind(is_match).map(|sample| sample.value)
+    }
+
     fn record_measurement(&mut self, case: &str, system: &str, measurement: Result<Metrics>) {
         eprint!("{case} {system}:");
         match measurement {
@@ -83,7 +96,7 @@ fn main() -> Result<()> {
     } else {
         let writer = args.output.as_ref().map(csv::Writer::from_path).transpose()?;
         // The runtime's threads inherit the core affinity that this sets.
-        let environment = Environment::create()?;
+        let environment = Environment::create(args.relay_cores)?;
         // Every client offers the same cipher suites, AES-128-GCM first.
         let provider = environment.load_relay_tls(0)?.client_config.crypto_provider().as_ref().clone();
         provider.install_default().map_err(|_| anyhow!("a TLS provider is already installed"))?;
@@ -106,7 +119,9 @@ async fn run_rounds(args: &Args, environment: &Environment, results: &mut Result
     for experiment in (0..args.rounds).flat_map(|_| select_values(&args.experiments)) {
         for (case_name, case) in experiment.list_cases() {
             for system in select_values(&args.systems).iter().flat_map(|name| case.list_systems(*name)) {
-                let measurement = case.measure(environment, system, args.timing).await;
+                let previous_capacity =
+                    results.find_last_capacity(&case_name, system.get_name()).or(args.first_capacity);
+                let measurement = case.measure(environment, system, args.timing, previous_capacity).await;
                 results.record_measurement(&case_name, system.get_name(), measurement);
             }
             if let (Case::Load(workload), true) = (case, experiment.has_roofline()) {

@@ -8,10 +8,10 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 use hdrhistogram::Histogram;
 
-use crate::frames::{FrameHeader, read_clock};
+use crate::frames::{FrameFormat, FrameHeader, read_clock};
 
 pub struct Recorder {
-    frame_bytes: usize,
+    format: FrameFormat,
     /// The sum over tracks of the highest sequence received plus one. Loss does not hold it back.
     progress: AtomicU64,
     history: Mutex<History>,
@@ -19,6 +19,8 @@ pub struct Recorder {
 
 pub struct History {
     pub tracks: Vec<TrackHistory>,
+    /// Those of which every frame must arrive.
+    pub expected_tracks: Range<usize>,
     /// Frames scheduled before this time are warm-up, and are not timed.
     pub timing_start: Duration,
     pub delivery_times: Durations,
@@ -39,19 +41,20 @@ pub struct TrackHistory {
 }
 
 impl Recorder {
-    pub fn new(track_count: usize, frame_bytes: usize) -> Arc<Self> {
+    pub fn new(track_count: usize, format: FrameFormat) -> Arc<Self> {
         let history = History {
             tracks: vec![TrackHistory::default(); track_count],
+            expected_tracks: 0..track_count,
             timing_start: Duration::ZERO,
             delivery_times: Durations::default(),
             frame_count: 0,
             corrupt_count: 0,
         };
-        Arc::new(Self { frame_bytes, progress: AtomicU64::new(0), history: Mutex::new(history) })
+        Arc::new(Self { format, progress: AtomicU64::new(0), history: Mutex::new(history) })
     }
 
     pub fn record_frame(&self, track_name: &str, payload: &[u8]) {
-        let header = FrameHeader::check_payload(track_name, payload, self.frame_bytes);
+        let header = FrameHeader::check_payload(track_name, payload, self.format);
         let history = &mut *self.lock_history();
         let Some(header) = header else {
             history.corrupt_count += 1;
@@ -134,9 +137,11 @@ mod tests {
 
     #[test]
     fn counts_lost_duplicate_and_corrupt_frames() {
-        let recorder = Recorder::new(2, 200);
-        let build_payload =
-            |sequence| FrameHeader { track: 1, sequence, scheduled_time: read_clock() }.build_payload(200);
+        let format = FrameFormat::Uniform(200);
+        let recorder = Recorder::new(2, format);
+        let build_payload = |sequence| {
+            FrameHeader { track: 1, sequence, scheduled_time: read_clock(), format }.build_payload()
+        };
         for sequence in [0, 2, 2] {
             recorder.record_frame("cam-1", &build_payload(sequence));
         }

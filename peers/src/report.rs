@@ -6,10 +6,10 @@ use anyhow::{Context, Result};
 use indexmap::{IndexMap, IndexSet};
 use plotters::prelude::*;
 
-use crate::experiments::SWEEP_PREFIX;
+use crate::experiments::{CAPACITY_METRIC, SWEEP_PREFIX};
 
-/// The only metric for which a higher value is better.
-const THROUGHPUT_METRIC: &str = "kframes_per_s";
+/// The only metrics for which a higher value is better.
+const THROUGHPUT_METRICS: [&str; 2] = ["kframes_per_s", CAPACITY_METRIC];
 /// The top of the plot, where a p99 that is longer, or infinite because of loss, is drawn.
 const MAX_PLOTTED_MS: f64 = 10_000.0;
 const LINE_COLOURS: [RGBColor; 4] =
@@ -65,7 +65,7 @@ pub fn print_tables(samples: &[Sample]) {
 }
 
 fn format_cell(metric: &str, sorted_values: &[f64]) -> String {
-    let worst_index = if metric == THROUGHPUT_METRIC { 0 } else { sorted_values.len() - 1 };
+    let worst_index = if THROUGHPUT_METRICS.contains(&metric) { 0 } else { sorted_values.len() - 1 };
     let (median, worst) = (format_value(get_median(sorted_values)), format_value(sorted_values[worst_index]));
     if median == worst { median } else { format!("{median} ({worst})") }
 }

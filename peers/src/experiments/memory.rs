@@ -34,11 +34,13 @@ pub async fn measure_route_memory(environment: &Environment, system: &dyn System
     }
     let subscribed_bytes = read_settled_bytes(&driver).await?;
 
-    let headers =
-        (0..ROUTE_COUNT).map(|track| FrameHeader { track, sequence: 0, scheduled_time: read_clock() });
-    publisher
-        .publish_frames(headers.map(|header| (header, header.build_payload(workload.frame_bytes))).collect())
-        .await?;
+    let headers = (0..ROUTE_COUNT).map(|track| FrameHeader {
+        track,
+        sequence: 0,
+        scheduled_time: read_clock(),
+        format: workload.format,
+    });
+    publisher.publish_frames(headers.map(|header| (header, header.build_payload())).collect()).await?;
     let delivery = async {
         while driver.recorders.iter().any(|recorder| recorder.get_progress() < ROUTE_COUNT as u64) {
             tokio::time::sleep(Duration::from_millis(50)).await;

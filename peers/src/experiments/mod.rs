@@ -1,5 +1,6 @@
 //! The experiments, and the cases that each consists of.
 
+mod capacity;
 mod failover;
 mod interest;
 mod load;
@@ -11,9 +12,11 @@ use std::time::Duration;
 use anyhow::Result;
 use nix::sys::signal::Signal;
 
+pub use self::capacity::CAPACITY_METRIC;
+use self::capacity::Dimension;
 use crate::driver::Workload;
 use crate::environment::Environment;
-use crate::frames::FRAME_RATE;
+use crate::frames::{FRAME_RATE, FrameFormat};
 use crate::mesh::{CHAIN, SINGLE};
 use crate::systems::{System, SystemName};
 
@@ -21,13 +24,22 @@ const LOAD_A: Workload = Workload {
     topology: SINGLE,
     core_count: None,
     track_count: 1_000,
-    frame_bytes: 200,
+    format: FrameFormat::Uniform(200),
     subscriber_count: 8,
+    subscribers_per_track: None,
     is_paced: true,
 };
 const LOAD_B: Workload = Workload { track_count: 100, subscriber_count: 100, ..LOAD_A };
-const LOAD_C: Workload = Workload { track_count: 20, frame_bytes: 12_500, subscriber_count: 20, ..LOAD_A };
+const LOAD_C: Workload =
+    Workload { track_count: 20, format: FrameFormat::Uniform(12_500), subscriber_count: 20, ..LOAD_A };
 const LOAD_D: Workload = Workload { track_count: 100, is_paced: false, ..LOAD_A };
+const LOAD_V: Workload = Workload {
+    track_count: 1,
+    format: FrameFormat::Video,
+    subscriber_count: 200,
+    subscribers_per_track: Some(200),
+    ..LOAD_A
+};
 const SWEEP_TRACK_COUNTS: [usize; 7] = [125, 250, 500, 1_000, 2_000, 4_000, 8_000];
 /// Begins the name of a sweep case. The rest is the number of frames to deliver each second.
 pub const SWEEP_PREFIX: &str = "sweep-";
@@ -45,6 +57,14 @@ pub enum Experiment {
     C,
     /// 100 tracks, 200 B, unpaced, 8 subscribers
     D,
+    /// The most tracks of load A on one core, with no loss and a delivery p99 of 50 ms
+    CapacityA,
+    /// The same for the subscribers of load B
+    CapacityB,
+    /// The same for the tracks of load C
+    CapacityC,
+    /// The same for subscribers of 4.5 Mbit/s video, 200 for each track
+    CapacityV,
     /// Load D with 64 subscribers, on 1 core and on 4
     Cores,
     /// The middle relay of three, with 1,000 tracks
@@ -76,6 +96,7 @@ pub struct Timing {
 #[derive(Clone, Copy)]
 pub enum Case {
     Load(Workload),
+    Capacity(Workload, Dimension),
     Join { is_cached: bool },
     Edit,
     Failover(Signal),
@@ -97,6 +118,10 @@ impl Experiment {
             Self::B => vec![("b", Case::Load(LOAD_B))],
             Self::C => vec![("c", Case::Load(LOAD_C))],
             Self::D => vec![("d", Case::Load(LOAD_D))],
+            Self::CapacityA => vec![("capacity-a", Case::Capacity(LOAD_A, Dimension::Tracks))],
+            Self::CapacityB => vec![("capacity-b", Case::Capacity(LOAD_B, Dimension::Subscribers))],
+            Self::CapacityC => vec![("capacity-c", Case::Capacity(LOAD_C, Dimension::Tracks))],
+            Self::CapacityV => vec![("capacity-v", Case::Capacity(LOAD_V, Dimension::Subscribers))],
             Self::Cores => vec![("cores-1", build_cores_case(1)), ("cores-4", build_cores_case(4))],
             Self::Hop => {
                 let workload =
@@ -143,8 +168,13 @@ impl Case {
         environment: &Environment,
         system: &dyn System,
         timing: Timing,
+        previous_capacity: Option<f64>,
     ) -> Result<Metrics> {
         match self {
+            Self::Capacity(workload, dimension) => {
+                capacity::find_capacity(environment, system, (workload, dimension), timing, previous_capacity)
+                    .await
+            }
             Self::Load(workload) => load::measure_load(environment, system, workload, timing).await,
             Self::Join { is_cached } => interest::measure_joins(environment, system, is_cached).await,
             Self::Edit => interest::measure_edits(environment, system).await,

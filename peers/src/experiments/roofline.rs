@@ -53,7 +53,7 @@ pub async fn measure_roofline(
         received_bytes += receiver.await??;
     }
     ensure!(received_bytes == sent_bytes, "received {received_bytes} bytes, expected {sent_bytes}");
-    let frame_count = sent_bytes as f64 / workload.frame_bytes as f64;
+    let frame_count = sent_bytes as f64 / workload.format.get_mean_bytes() as f64;
     Ok(vec![
         ("cpu_us_per_frame", 1e6 * cpu_time.as_secs_f64() / frame_count),
         ("kframes_per_s", frame_count / timing.duration.as_secs_f64() / 1e3),
@@ -70,7 +70,7 @@ fn send_load(
     let mut cores = CpuSet::new();
     cores.set(core)?;
     sched_setaffinity(Pid::from_raw(0), &cores)?;
-    let bytes_per_second = FRAME_RATE as usize * workload.track_count * workload.frame_bytes;
+    let bytes_per_second = FRAME_RATE as usize * workload.track_count * workload.format.get_mean_bytes();
     let paced_write_bytes = (bytes_per_second as f64 * FLUSH_INTERVAL.as_secs_f64()) as usize;
     let batch = vec![1; if workload.is_paced { paced_write_bytes } else { UNPACED_WRITE_BYTES }];
 
