@@ -11,6 +11,9 @@ use unicode_normalization::UnicodeNormalization;
 use crate::Scope;
 use crate::limits::{MAX_PATH_BYTES, MAX_PATH_DEPTH};
 
+/// Most paths are shorter.
+const MAX_STACK_BYTES: usize = 96;
+
 /// `/`, or an absolute path of non-empty segments in Unicode NFC. Only parsing constructs one.
 ///
 /// The text is stored with a trailing slash. A byte prefix is then a whole-segment prefix, and a
@@ -55,14 +58,23 @@ impl Path {
     /// Returns the concatenation of `parts`, with one allocation.
     #[inline]
     fn from_parts<const N: usize>(parts: [&str; N]) -> Self {
-        let key = ArcStr::init_with(parts.iter().map(|part| part.len()).sum(), |mut bytes| {
+        let byte_count = parts.iter().map(|part| part.len()).sum();
+        let copy_parts = |mut bytes: &mut [u8]| {
             for part in parts {
                 bytes
                     .split_off_mut(..part.len())
                     .expect("the length is the sum")
                     .copy_from_slice(part.as_bytes());
             }
-        });
+        };
+        // `init_with` calls `calloc`, which bypasses glibc's cache for each thread.
+        let key = match [0; MAX_STACK_BYTES].get_mut(..byte_count) {
+            Some(bytes) => {
+                copy_parts(bytes);
+                str::from_utf8(bytes).map(ArcStr::from)
+            }
+            None => ArcStr::init_with(byte_count, copy_parts),
+        };
         Self(key.expect("each part is UTF-8"))
     }
 
