@@ -13,4 +13,4 @@
   3. A backup that stays held is never announced again, so it seemed to have no records. It now counts for a listed stall, and the answer to its `SEEK` gives its extent.
      Counting it for a restart too put it on air for an idle track.
   4. With shorter stalls listed, seed 7005237 inserted an ended epoch after its successor, which had begun in the same millisecond. The order within a source now decides that; the saved scenario is `late-backup-after-restart-7005237`.
-- **Test:** `short_stalls::backup_replaces_a_short_stall_around_a_pause_of_its_origin`, of which 47 cases in 160 failed before, seven of them for 264, and `e2e/cases/run.sh 265`.
+- **Test:** `short_stalls::backup_replaces_a_short_stall_around_a_pause_of_its_origin`, of which 47 cases in 160 failed before, seven of them for 264. The original script then passed on real processes.

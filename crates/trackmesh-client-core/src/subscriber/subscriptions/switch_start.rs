@@ -57,8 +57,8 @@ impl Subscriber {
         // An epoch that has stopped is not started again for its last frames.
         let tolerance = match estimate_interval(context.now, track) {
             _ if subscription.has_stopped(track) => context.timers.unusable_timeout,
-            // The frame before `start` then coincides with the last delivered one, within half an interval.
-            Some(interval) => MAX_SKIPPED_TIME.min(interval * 3 / 2),
+            // No frame then lies between them, unless a flush has delayed the last delivered one by 1.5 intervals.
+            Some(interval) => MAX_SKIPPED_TIME.min(interval / 2),
             None => MAX_SKIPPED_TIME,
         };
         let min_time = subscription
