@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use clap::Parser;
-use moq_tokio::moq_net::{Timestamp, group, origin, track};
+use moq_tokio::moq_net::{Timestamp, Version, group, origin, track};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -27,8 +28,17 @@ const MAX_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Parser)]
 struct Args {
-    /// `http://127.0.0.1:PORT/` for WebTransport, or `ws://127.0.0.1:PORT/` for WebSocket
+    /// `https://127.0.0.1:PORT/` for WebTransport, or `wss://127.0.0.1:PORT/` for WebSocket
     url: url::Url,
+    /// The PEM certificate that verifies the server. Without it, use `http://` or `ws://`
+    #[arg(long)]
+    ca: Option<PathBuf>,
+    /// The viewers watch a replay that is this far behind, and arrive that much later
+    #[arg(long, default_value_t = 0)]
+    rewind_seconds: u64,
+    /// The viewers' MoQ version, such as `moq-transport-17`
+    #[arg(long)]
+    moq_version: Option<Version>,
     /// The server's process id, for its CPU time and memory
     #[arg(long)]
     pid: u32,
@@ -74,14 +84,16 @@ impl TrackFormat {
     }
 }
 
-fn create_client(url: &url::Url) -> anyhow::Result<moq_tokio::Client> {
+fn create_client(args: &Args, version: Option<Version>) -> anyhow::Result<moq_tokio::Client> {
     let mut config = moq_tokio::connect::Config::default();
     (config.bind, config.once) = (Some("127.0.0.1:0".parse()?), Some(true));
-    config.websocket.enabled = Some(url.scheme() == "ws");
+    config.websocket.enabled = Some(args.url.scheme().starts_with("ws"));
+    (config.tls.root, config.version) = (Vec::from_iter(args.ca.clone()), Vec::from_iter(version));
     Ok(config.init(Default::default())?)
 }
 
 async fn publish_broadcast(
+    client: moq_tokio::Client,
     url: url::Url,
     formats: &[TrackFormat],
     start_time: Instant,
@@ -89,13 +101,14 @@ async fn publish_broadcast(
     let origin = moq_tokio::origin::spawn();
     let (broadcast, mut tasks) = (origin.create_broadcast("load")?, JoinSet::new());
     let mut catalog = broadcast.create_track("catalog.json", None)?;
-    let entries = Vec::from_iter(formats.iter().map(|format| serde_json::json!({ "track": format.name })));
-    catalog.write_frame(Timestamp::now(), serde_json::json!({ "entries": entries }).to_string())?;
+    let entries =
+        formats.iter().map(|format| (format.name, serde_json::json!({ "renditions": { format.name: {} } })));
+    catalog.write_frame(Timestamp::now(), serde_json::Value::from_iter(entries).to_string())?;
     for &format in formats {
         tasks.spawn(publish_frames(broadcast.create_track(format.name, None)?, format, start_time));
     }
     broadcast.announce(origin::Route::default())?;
-    let _connection = create_client(&url)?.with_publisher(&origin).connect(url);
+    let _connection = client.with_publisher(&origin).connect(url);
     tasks.join_next().await.context("no track")??
 }
 
@@ -193,12 +206,18 @@ fn read_cpu_seconds(pid: u32) -> anyhow::Result<f64> {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let Args { url, pid, viewers, ramp_seconds, measured_seconds, audio, .. } = Args::parse();
+    let args = Args::parse();
+    let Args { ref url, pid, viewers, ramp_seconds, measured_seconds, audio, rewind_seconds, .. } = args;
     let formats: &[_] = if audio { &[VIDEO, AUDIO] } else { &[VIDEO] };
     let _ = moq_tokio::crypto::install_default();
-    let clients = (0..CLIENT_COUNT).map(|_| create_client(&url)).collect::<Result<Vec<_>, _>>()?;
+    let clients =
+        (0..CLIENT_COUNT).map(|_| create_client(&args, args.moq_version)).collect::<Result<Vec<_>, _>>()?;
     let (start_time, mut tasks) = (Instant::now(), JoinSet::new());
-    let publisher = tokio::spawn(publish_broadcast(url.clone(), formats, start_time));
+    let publisher =
+        tokio::spawn(publish_broadcast(create_client(&args, None)?, url.clone(), formats, start_time));
+    // A replay has the same frames that much later.
+    let (start_time, mut url) = (start_time + Duration::from_secs(rewind_seconds), url.clone());
+    url.set_query((rewind_seconds > 0).then(|| format!("rewind={rewind_seconds}s")).as_deref());
     let seconds = ramp_seconds + 2..ramp_seconds + 2 + measured_seconds;
     for index in 0..viewers {
         sleep_until(start_time + Duration::from_secs(ramp_seconds) * index / viewers).await;

@@ -11,7 +11,7 @@ use crate::certificate::Certificate;
 use crate::config::GatewayConfig;
 use crate::descriptors::DescriptorBudget;
 use crate::egress::EgressHandle;
-use crate::lite::SharedListings;
+use crate::lite::{Feeds, SharedListings};
 use crate::load::Load;
 use crate::memory::MemoryBudget;
 use crate::session_table::SessionTable;
@@ -36,6 +36,8 @@ pub(crate) struct Context {
     pub listen_address: std::net::SocketAddr,
     /// By worker.
     pub loads: Vec<Load>,
+    /// By worker.
+    pub feeds: Vec<Feeds>,
     pub memory: MemoryBudget,
     pub descriptors: DescriptorBudget,
 }

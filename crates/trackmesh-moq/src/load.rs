@@ -4,20 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::runtime::RuntimeMetrics;
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
-use trackmesh_transport::read_cpu_limit;
+use tokio::time::timeout;
 
-use crate::context::Context;
 use crate::join_meter::JoinMeter;
 use crate::refusal::Refusal;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// It spans a usual keyframe interval.
 const SAMPLE_COUNT: usize = 20;
 /// The newest samples, which show a rising load.
@@ -204,9 +201,11 @@ impl Load {
     }
 
     /// Replaces the permits of the previous interval. Returns how many viewers to close.
-    fn apply_sample(&self, sample: Sample) -> usize {
+    pub(crate) fn apply_sample(&self, busy_share: f64, utilization: f64, viewer_count: usize) -> usize {
+        let [offered_bytes, delivered_bytes] =
+            [&self.traffic.offered_bytes, &self.traffic.delivered_bytes].map(|count| count.swap(0, Relaxed));
         let mut samples = self.samples.lock();
-        samples.push_sample(sample);
+        samples.push_sample(Sample { busy_share, utilization, viewer_count, offered_bytes, delivered_bytes });
         let admission_count = samples.count_admissions();
         let handshake_count =
             admission_count.saturating_sub(self.waiting_count.load(Relaxed)) + EXTRA_HANDSHAKE_COUNT;
@@ -231,38 +230,6 @@ impl<'a> Waiter<'a> {
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Relaxed);
-    }
-}
-
-/// `metrics` has those of each worker's runtime.
-pub(crate) async fn follow_load(context: Arc<Context>, metrics: Vec<RuntimeMetrics>) {
-    // A quota of 1.5 cores has two workers, and throttles them once they are 75% busy.
-    let cores_per_worker = (read_cpu_limit() / metrics.len() as f64).min(1.0);
-    let read_clocks = || {
-        let busy_durations =
-            Vec::from_iter(metrics.iter().map(|metrics| metrics.worker_total_busy_duration(0)));
-        (Instant::now(), context.egress.get_busy_duration(), busy_durations)
-    };
-    let mut clocks = read_clocks();
-    loop {
-        sleep(SAMPLE_INTERVAL).await;
-        let (start_time, start_egress_time, start_busy_times) = std::mem::replace(&mut clocks, read_clocks());
-        let compute_share = |duration: Duration| duration.div_duration_f64(clocks.0 - start_time);
-        let egress_share = compute_share(clocks.1 - start_egress_time).min(1.0);
-        for (index, load) in context.loads.iter().enumerate() {
-            let busy_time = clocks.2[index] - start_busy_times[index];
-            let join_time = load.join_meter.take_duration();
-            let [busy_share, utilization] = [busy_time, busy_time.saturating_sub(join_time)]
-                .map(|duration| (compute_share(duration) / cores_per_worker).max(egress_share));
-            let excess_count = load.apply_sample(Sample {
-                busy_share,
-                utilization,
-                viewer_count: context.sessions.count_worker_viewers(index),
-                offered_bytes: load.traffic.offered_bytes.swap(0, Relaxed),
-                delivered_bytes: load.traffic.delivered_bytes.swap(0, Relaxed),
-            });
-            context.sessions.close_newest_viewers(index, excess_count);
-        }
     }
 }
 

@@ -13,8 +13,6 @@ use moq_net::cache::{self, Pool};
 use parking_lot::Mutex;
 use trackmesh::Publisher;
 
-use crate::context::Context;
-
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// The share of the budget that each of the two caches of encoders may use. Viewers get what those leave.
@@ -143,14 +141,17 @@ fn release_free_memory() {
 }
 
 /// Applies the budget, returns memory after a peak, and warns while it holds less than one retention of the encoders' frames.
-pub(crate) async fn follow_memory(context: Arc<Context>) {
-    let (budget, retention) = (&context.memory, context.config.client_options.timers.retention);
+pub(crate) async fn follow_memory(
+    budget: &MemoryBudget,
+    retention: Duration,
+    count_sessions: impl Fn() -> usize,
+) {
     let (mut warning_time, mut peak_bytes, mut is_release_due) = (None::<Instant>, 0, false);
     loop {
         let start_time = Instant::now();
         tokio::time::sleep(UPDATE_INTERVAL).await;
         let rate = budget.update_limits(start_time.elapsed());
-        let used_bytes = budget.get_used_bytes() + SESSION_BYTES * context.sessions.count_sessions() as u64;
+        let used_bytes = budget.get_used_bytes() + SESSION_BYTES * count_sessions() as u64;
         // It is due one interval after the fall, when closed connections have been freed too.
         if std::mem::take(&mut is_release_due) {
             tokio::task::spawn_blocking(release_free_memory);

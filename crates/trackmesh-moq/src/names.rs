@@ -45,6 +45,19 @@ pub(crate) fn build_track_path(broadcast: &Prefix, track_name: &str) -> Result<P
     path.parse()
 }
 
+/// The catalogs of hang, of the MoQ Streaming Format (MSF) and of Cloudflare's `moq-pub`.
+pub(crate) const CATALOG_NAMES: [&str; 4] = ["catalog.json", COMPRESSED_CATALOG_NAME, "catalog", ".catalog"];
+/// A compressed copy of `catalog.json`, which is forwarded without being parsed. The others are JSON.
+pub(crate) const COMPRESSED_CATALOG_NAME: &str = "catalog.json.z";
+
+pub(crate) fn is_catalog_name(name: &str) -> bool {
+    CATALOG_NAMES.contains(&name)
+}
+
+pub(crate) fn is_catalog(path: &Path) -> bool {
+    path.segments().last().is_some_and(is_catalog_name)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

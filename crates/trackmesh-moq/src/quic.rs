@@ -17,18 +17,14 @@ use web_transport_moq::{Request, Session};
 use crate::certificate::Certificate;
 use crate::context::Context;
 use crate::join_meter::JoinMeter;
-use crate::session::{ClientSession, HandshakeError, Link, Transport, accept_session};
+use crate::link::{Link, MIN_SEND_WINDOW, Transport};
+use crate::session::{ClientSession, HandshakeError, accept_session};
 use crate::steering::WorkerIdGenerator;
 
 /// The rest of a `ClientHello` that spans several packets. The repetitions of a client that waits are dropped.
 const MAX_QUEUED_HANDSHAKE_BYTES: u64 = 6 << 10;
 /// What a client may have in flight before it publishes.
 const INITIAL_RECEIVE_WINDOW: u32 = 256 << 10;
-/// It carries 640 Mbit/s at a round trip of 200 ms.
-const ENCODER_RECEIVE_WINDOW: u32 = 16 << 20;
-/// The bounds of a session's unacknowledged data: 20 and 640 Mbit/s at a round trip of 200 ms.
-const MIN_SEND_WINDOW: u64 = 512 << 10;
-const MAX_SEND_WINDOW: u64 = 16 << 20;
 
 pub(crate) fn build_server_config(certificate: &Arc<Certificate>) -> io::Result<noq::ServerConfig> {
     let tls =
@@ -62,14 +58,6 @@ pub(crate) fn create_endpoint(
     let mut config = noq::EndpointConfig::default();
     config.cid_generator(Arc::new(move || Box::new(WorkerIdGenerator { worker_index, worker_count })));
     noq::Endpoint::new(config, Some(server_config), socket, Arc::new(join_meter))
-}
-
-/// Fits the buffers of `connection` to its role, and to the `send_bytes` that it should have in flight.
-pub(crate) fn resize_windows(connection: &noq::Connection, is_encoder: bool, send_bytes: u64) {
-    connection.set_send_window(send_bytes.clamp(MIN_SEND_WINDOW, MAX_SEND_WINDOW));
-    if is_encoder {
-        connection.set_receive_window(ENCODER_RECEIVE_WINDOW.into());
-    }
 }
 
 /// Returns `None` if the client is refused.

@@ -3,7 +3,7 @@
 use moq_net::Error;
 use trackmesh::{CloseCode, CloseReason, PathError, Prefix};
 
-use crate::ingest::{MAX_BROADCASTS, MAX_CATALOG_BYTES, MAX_TRACKS};
+use crate::limits::{MAX_BROADCASTS, MAX_CATALOG_BYTES, MAX_TRACKS};
 
 /// Fails one track of a replay, whose session stays open.
 pub(crate) const REWIND_UNAVAILABLE: Error = Error::App(12);

@@ -19,13 +19,14 @@ use crate::context::{Context, Phase};
 use crate::descriptors::{DescriptorBudget, count_max_workers};
 use crate::egress::Egress;
 use crate::listeners::{bind_listeners, bind_tcp_listener, bind_udp_sockets};
+use crate::load_monitor::follow_load;
 use crate::memory::{MemoryBudget, follow_memory};
 use crate::reload::{follow_certificate, reload_until_stop};
 use crate::session_table::SessionTable;
 use crate::steering::MAX_WORKERS;
 use crate::web::WebServer;
 use crate::worker::WorkerHandle;
-use crate::{admin, load, quic};
+use crate::{admin, quic};
 
 /// Keeps the accept loop from spinning while the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -83,6 +84,7 @@ impl Gateway {
             egress: egress_handle,
             sessions: SessionTable::new(worker_count),
             loads: (0..worker_count).map(|_| Default::default()).collect(),
+            feeds: (0..worker_count).map(|_| Default::default()).collect(),
             memory,
             listings,
             viewer_metrics: Arc::default(),
@@ -104,11 +106,15 @@ impl Gateway {
             )
         });
         let workers = workers.collect::<Result<Vec<_>, _>>().map_err(convert_error)?;
-        services.spawn(load::follow_load(
+        services.spawn(follow_load(
             context.clone(),
             workers.iter().map(|worker| worker.metrics.clone()).collect(),
         ));
-        services.spawn(follow_memory(context.clone()));
+        let memory_context = context.clone();
+        services.spawn(async move {
+            let Context { memory, config, sessions, .. } = &*memory_context;
+            follow_memory(memory, config.client_options.timers.retention, || sessions.count_sessions()).await
+        });
         services.spawn(follow_certificate(context.certificate.clone()));
         services.spawn(context.clone().monitor_renewals());
         services.spawn(context.clone().retry_refused_renewals());

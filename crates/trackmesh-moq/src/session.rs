@@ -1,7 +1,6 @@
 //! Admits one MoQ session, whatever its transport, and runs it to its end.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,20 +8,19 @@ use moq_net::goaway::Goaway;
 use moq_net::web_transport_trait::Stats;
 use moq_net::{Role, SessionError, web_transport_trait};
 use tokio::sync::{oneshot, watch};
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 use trackmesh::CloseCode;
 use trackmesh_proto::{Authorizer, EXPIRY_CHECK_INTERVAL};
 use trackmesh_service::{log_limited, redact_tokens};
-use web_transport_moq::noq;
 
 use crate::access::Access;
 use crate::context::{Context, Phase};
 use crate::ingest::Ingest;
 use crate::join_meter::DRIVER_JOIN_POLL_COUNT;
-use crate::lite::{Draft, FilteredTransport, LibrarySession, filter_requests};
+use crate::link::{Link, resize_windows};
+use crate::lite::{Draft, FilteredTransport, ViewerResources, serve_requests};
 use crate::names::get_broadcast_name;
-use crate::quic::resize_windows;
 use crate::refusal::Refusal;
 use crate::replay::Replay;
 use crate::session_table::{Activity, LinkStats, SessionKind, SessionStatus};
@@ -31,46 +29,11 @@ use crate::viewer_log::ViewerLog;
 /// The time between two updates of a session's counters and buffer sizes.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A WebTransport session is not closed before this age. Chromium's renderer crashes if the close arrives while the
-/// page is finishing its first stream (`journal/gateway-refusals.md`).
-const MIN_WEBTRANSPORT_LIFETIME: Duration = Duration::from_millis(500);
-
 /// How long a refused client has to follow `--overflow-url`, before it is closed.
 const REDIRECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The failure of one client's handshake.
 pub(crate) type HandshakeError = Box<dyn std::error::Error + Send + Sync>;
-
-#[derive(Clone, Copy, serde::Serialize, strum::Display)]
-#[serde(rename_all = "lowercase")]
-#[strum(serialize_all = "lowercase")]
-pub(crate) enum Transport {
-    Quic,
-    #[expect(clippy::enum_variant_names, reason = "it is the protocol's name")]
-    WebTransport,
-    WebSocket,
-}
-
-/// What the transport knows of a client.
-pub(crate) struct Link {
-    pub address: SocketAddr,
-    pub worker_index: usize,
-    pub transport: Transport,
-    /// The path and query of its URL. Raw QUIC has them in `SETUP` instead.
-    pub target: String,
-    pub connection: Option<noq::Connection>,
-    /// When the transport accepted the session.
-    pub start_time: Instant,
-}
-
-impl Link {
-    async fn wait_until_closable(&self) {
-        if let (Transport::WebTransport, Some(connection)) = (self.transport, &self.connection) {
-            let deadline = self.start_time + MIN_WEBTRANSPORT_LIFETIME;
-            drop(timeout_at(deadline.into(), connection.closed()).await);
-        }
-    }
-}
 
 /// An established session.
 pub(crate) struct ClientSession {
@@ -106,7 +69,7 @@ where
         let stats = web_transport_trait::Session::stats(&measured_transport);
         LinkStats { rtt: stats.rtt(), bytes_sent: stats.bytes_sent(), bytes_received: stats.bytes_received() }
     });
-    let adapter = LibrarySession::new(transport.clone());
+    let adapter = moq_tokio::transport::Session::new(transport.clone());
     let mut handshake = moq_net::Server::new().accept_request(Instant::now(), adapter).await?;
     let target = if handshake.path().is_empty() { &link.target } else { handshake.path() };
     let overflow_url = context
@@ -156,14 +119,23 @@ where
     let replayed_origin = viewed_origin.clone().filter(|_| !access.rewind.is_zero());
     let replay =
         replayed_origin.map(|origin| Replay::start(context.clone(), origin, access.rewind)).transpose()?;
-    let track_origin = replay.as_ref().map(|replay| replay.origin.clone()).or(viewed_origin.clone());
-    if let Some(origin) = &track_origin {
+    let replay_origin = replay.as_ref().map(|replay| replay.origin.clone());
+    if let Some(origin) = replay_origin.as_ref().or(viewed_origin.as_ref()) {
         handshake = handshake.with_publisher(origin);
     }
     let (session, driver) = handshake.ok().await?;
     let log = Arc::new(ViewerLog::new(context.viewer_metrics.clone()));
-    if let Some(origins) = viewed_origin.zip(track_origin) {
-        filter_requests(transport, session.version(), origins, log.clone(), &context, &link);
+    if let Some((origin, draft)) = viewed_origin.zip(Draft::from_version(session.version())) {
+        let resources = ViewerResources {
+            origin,
+            replay_origin,
+            listings: context.listings.clone(),
+            starts: context.egress.starts.clone(),
+            feeds: context.feeds[link.worker_index].clone(),
+            traffic: context.loads[link.worker_index].traffic.clone(),
+            log: log.clone(),
+        };
+        serve_requests(transport, draft, link.connection.is_none(), resources);
     }
     let meter = context.loads[link.worker_index].join_meter.clone();
     tokio::spawn(meter.measure_polls(DRIVER_JOIN_POLL_COUNT, moq_net::time::run(driver).in_current_span()));

@@ -12,8 +12,8 @@ use tokio::sync::oneshot;
 use trackmesh_admin::gateway::{BroadcastAudience, ViewerSession};
 use trackmesh_service::log_limited;
 
+use crate::link::Transport;
 use crate::refusal::Refusal;
-use crate::session::Transport;
 use crate::viewer_log::{ViewerLog, ViewerSummary};
 
 /// The addresses of encoders that are remembered.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use trackmesh_admin::gateway::{DeliveryTotals, ViewerSubscription};
 
-use crate::ingest::is_catalog_name;
+use crate::names::is_catalog_name;
 use crate::refusal::truncate_text;
 
 /// Holds a wall of 12 previews with their catalogs, and a few flips.
@@ -83,6 +83,18 @@ struct RecordState {
     join_duration: Option<Duration>,
     queue_delay: Duration,
     totals: DeliveryTotals,
+}
+
+/// Dropping it records the subscription's end.
+pub(crate) struct ActiveSubscription<'a> {
+    log: &'a ViewerLog,
+    record: &'a TrackRecord,
+}
+
+impl Drop for ActiveSubscription<'_> {
+    fn drop(&mut self) {
+        self.log.end_subscription(self.record);
+    }
 }
 
 fn to_millis(duration: Duration) -> u64 {
@@ -156,17 +168,17 @@ impl ViewerLog {
         }
     }
 
-    /// Must be followed by [`Self::end_subscription`].
-    pub(crate) fn start_subscription(&self, record: &TrackRecord) {
+    pub(crate) fn start_subscription<'a>(&'a self, record: &'a TrackRecord) -> ActiveSubscription<'a> {
         let mut state = self.state.lock();
         state.summary.subscription_count += 1;
         if !is_catalog_name(&record.track) {
             *state.broadcasts.entry(record.broadcast.clone()).or_default() += 1;
         }
         record.state.lock().is_subscribed = true;
+        ActiveSubscription { log: self, record }
     }
 
-    pub(crate) fn end_subscription(&self, record: &TrackRecord) {
+    fn end_subscription(&self, record: &TrackRecord) {
         let broadcasts = &mut self.state.lock().broadcasts;
         if !is_catalog_name(&record.track)
             && let Some(count @ 2..) = broadcasts.remove(&record.broadcast)
@@ -250,7 +262,7 @@ mod tests {
     fn keeps_an_active_subscription_among_later_requests() {
         let log = ViewerLog::new(Arc::default());
         let record = log.record_request("/cam-0", "audio");
-        log.start_subscription(&record);
+        let _active = log.start_subscription(&record);
         (1..100).for_each(|index| drop(log.record_request(&format!("/cam-{index}"), "hd")));
         let subscriptions = log.list_subscriptions();
         assert_eq!((subscriptions.len(), &*subscriptions[0].state), (MAX_RECORDS, "active"));

@@ -22,8 +22,9 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::context::Context;
 use crate::delayed_resets::DelayedResets;
+use crate::link::{Link, Transport};
 use crate::refusal::Refusal;
-use crate::session::{ClientSession, HandshakeError, Link, Transport, accept_session};
+use crate::session::{ClientSession, HandshakeError, accept_session};
 
 /// The library clears its whole read buffer, 128 KiB by default, before each read.
 const READ_BUFFER_BYTES: usize = 4 << 10;

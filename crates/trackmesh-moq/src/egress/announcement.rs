@@ -7,7 +7,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use trackmesh::{Path, Prefix};
 
-use crate::ingest::MAX_TRACKS;
+use crate::limits::MAX_TRACKS;
 use crate::names::{build_track_path, get_broadcast_name, parse_broadcast_prefix};
 
 /// How long a viewer has to request a track from a broadcast that was created for it.

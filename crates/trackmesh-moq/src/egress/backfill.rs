@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use trackmesh::{Epoch, FetchError, Frame};
 
 use super::fetch::get_read_ahead_count;
-use crate::ingest::MAX_OVERLAP_DURATION;
+use crate::limits::MAX_OVERLAP_DURATION;
 use crate::message::{Message, parse_timestamp};
 
 /// Bounds the media that is fetched, and separately the time for which live frames are held.

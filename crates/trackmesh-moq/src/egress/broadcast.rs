@@ -14,13 +14,11 @@ use tokio::sync::mpsc;
 use trackmesh::{Epoch, Path, Prefix, Source, SourceState};
 use trackmesh_proto::SourceHistory;
 
-use super::is_catalog;
-use super::listing::BroadcastListing;
 use super::retired_hops::RetiredHops;
 use super::sources::{MAX_SOURCE, Sources};
-use crate::ids::derive_hop;
-use crate::ingest::{MAX_TRACKS, is_same_broadcast};
-use crate::names::{TrackName, get_track_name};
+use crate::ids::{derive_hop, is_same_broadcast};
+use crate::limits::MAX_TRACKS;
+use crate::names::{TrackName, get_track_name, is_catalog};
 
 /// Bounds the time by which the listing follows a switch of the subscriber.
 const MAX_LISTING_DELAY: Duration = Duration::from_secs(1);
@@ -53,6 +51,21 @@ pub(super) struct Broadcast {
     bound_source: Option<Source>,
     /// The source id and the first hop of the latest announcement.
     announced: Option<(u64, Hop)>,
+}
+
+/// What the mesh has of a broadcast that an encoder announces.
+#[derive(Default)]
+pub(crate) struct BroadcastListing {
+    /// That of the encoder's latest session or run.
+    pub earlier_source: Option<Source>,
+    /// For how long that has been stalled.
+    pub stall_duration: Duration,
+    /// Those of all sources, which a gateway's announcement may name.
+    pub source_ids: Vec<u64>,
+    /// The tracks of all sources that viewers may have requested by name. The encoder's catalog names its continuous ones.
+    pub track_names: Vec<String>,
+    /// Those of them that may be from `pub`: their source has no catalog, and is not the encoder's.
+    pub foreign_track_names: Vec<String>,
 }
 
 /// A change of the state of one epoch of `track`.

@@ -11,8 +11,7 @@ use tokio::task::JoinSet;
 use trackmesh::{Path, Prefix, PrefixSet};
 
 use super::announcement::{Announcement, TrackRequest};
-use super::broadcast::Broadcast;
-use super::listing::BroadcastListing;
+use super::broadcast::{Broadcast, BroadcastListing};
 use super::retired_hops::RetiredHops;
 use super::switches::SwitchCounters;
 use crate::names::{TrackName, get_broadcast_name, get_broadcast_prefix};

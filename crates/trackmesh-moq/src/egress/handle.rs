@@ -10,10 +10,10 @@ use trackmesh::{Path, Prefix, SubscriberHandle, WatcherHandle};
 
 use super::lifted_denials::LiftedDenials;
 use super::listing::ListingRequest;
+use super::starts::TrackStarts;
 use super::switches::SwitchCounters;
-use crate::ingest::MAX_TRACKS;
+use crate::limits::MAX_TRACKS;
 use crate::names::TrackName;
-use crate::replay::TrackKind;
 
 /// A task that has not swept its tracks for this long is not forwarding frames either.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,22 +33,22 @@ pub(super) enum EncoderRequest {
     Register(Prefix, u64, mpsc::Sender<TrackName>),
 }
 
-/// The first group of a subscription that accepts no group but the newest.
-pub(crate) const NEWEST_GROUP: u64 = u64::MAX;
-
-/// A subscription that names its first group. It begins when `reply` is dropped.
-pub(crate) struct StartRequest {
-    pub path: Path,
-    pub group: u64,
-    pub max_age: Duration,
-    pub reply: oneshot::Sender<()>,
+/// What a replay does with a track.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum TrackKind {
+    /// Video or audio from a MoQ encoder, which is delayed.
+    Media,
+    /// Video or audio from `pub` or the library. Its past frames have no timestamps, so it is refused.
+    UntimedMedia,
+    /// A catalog, or another track whose timestamps say nothing of the present time. It stays live.
+    Sparse,
 }
 
 pub(crate) struct EgressHandle {
     /// Has every broadcast that viewers may get.
     pub origin: origin::Consumer,
     pub switches: Arc<SwitchCounters>,
-    pub start_sender: mpsc::UnboundedSender<StartRequest>,
+    pub starts: TrackStarts,
     pub lifted_denials: LiftedDenials,
     pub(super) subscriber: watch::Receiver<SubscriberHandle>,
     pub(super) watcher: WatcherHandle,

@@ -5,28 +5,14 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
-use trackmesh::{ClientOptions, Error, ListingEvent, Prefix, PrefixSet, Source, Watcher};
+use trackmesh::{ClientOptions, Error, ListingEvent, Prefix, PrefixSet, Watcher};
 use trackmesh_service::log_limited;
 
-use super::broadcast::{Broadcast, SourceChange};
+use super::broadcast::{Broadcast, BroadcastListing, SourceChange};
 use crate::names::get_broadcast_prefix;
 
 /// Bounds the time by which a listing delays the encoder's tracks.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Default)]
-pub(crate) struct BroadcastListing {
-    /// That of the encoder's latest session or run.
-    pub earlier_source: Option<Source>,
-    /// For how long that has been stalled.
-    pub stall_duration: Duration,
-    /// Those of all sources, which a gateway's announcement may name.
-    pub source_ids: Vec<u64>,
-    /// The tracks of all sources that viewers may have requested by name. The encoder's catalog names its continuous ones.
-    pub track_names: Vec<String>,
-    /// Those of them that may be from `pub`: their source has no catalog, and is not the encoder's.
-    pub foreign_track_names: Vec<String>,
-}
 
 pub(crate) struct ListingRequest {
     pub prefix: Prefix,

@@ -20,6 +20,7 @@ mod retired_hops;
 mod siblings;
 mod sources;
 mod speculation;
+mod starts;
 mod sweep;
 mod switches;
 mod tail;
@@ -44,27 +45,28 @@ use trackmesh_auth::AccessPolicy;
 use trackmesh_service::log_limited;
 
 use self::announcement::TrackRequest;
+pub(crate) use self::broadcast::BroadcastListing;
 use self::broadcast::{Binding, SourceChange};
 use self::directory::Directory;
 use self::fetch::{FetcherRequest, MeshFetch};
-pub(crate) use self::handle::{EgressHandle, NEWEST_GROUP, StartRequest};
+pub(crate) use self::handle::{EgressHandle, TrackKind};
 use self::handle::{EncoderRequest, TaskActivity};
 use self::interest::Interest;
 pub(crate) use self::lifted_denials::LiftedDenials;
-pub(crate) use self::listing::{BroadcastListing, ListingRequest, serve_listings};
+pub(crate) use self::listing::{ListingRequest, serve_listings};
 use self::reconnection::Reconnection;
 use self::siblings::SiblingPrefetch;
 use self::speculation::Speculation;
+use self::starts::StartRequest;
+pub(crate) use self::starts::{NEWEST_GROUP, TrackStarts};
 use self::sweep::SweepQueue;
 use self::track::EgressTrack;
 use self::viewed_tracks::ViewedTracks;
 use self::writer::TrackWriter;
 use crate::config::GatewayConfig;
-use crate::ingest::is_catalog_name;
-use crate::names::{TrackName, get_broadcast_prefix};
+use crate::names::{TrackName, get_broadcast_prefix, is_catalog};
 use crate::origin::spawn_origin;
 use crate::refusal::Refusal;
-use crate::replay::TrackKind;
 
 /// The time between two checks for tracks that have lost their last viewer.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
@@ -84,6 +86,7 @@ pub(crate) struct Egress {
     lifted_denials: LiftedDenials,
     request_receiver: mpsc::Receiver<TrackRequest>,
     start_receiver: mpsc::UnboundedReceiver<StartRequest>,
+    starts: TrackStarts,
     kind_receiver: mpsc::UnboundedReceiver<(Path, oneshot::Sender<TrackKind>)>,
     /// Each viewed track has at most one fetch in flight.
     fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
@@ -102,10 +105,6 @@ pub(crate) struct Egress {
     sibling_prefetch: Option<SiblingPrefetch>,
     /// Tracks that have left the listing while their last frames are still on their way.
     ending_tracks: HashSet<Path>,
-}
-
-fn is_catalog(path: &Path) -> bool {
-    path.segments().last().is_some_and(is_catalog_name)
 }
 
 impl Egress {
@@ -140,7 +139,7 @@ impl Egress {
             activity: activity.clone(),
             origin: directory.origin.consume(),
             switches: directory.switches.clone(),
-            start_sender,
+            starts: TrackStarts::new(start_sender),
             kind_sender,
             lifted_denials: LiftedDenials::default(),
             subscriber: reconnection.watch_subscriber(),
@@ -160,6 +159,7 @@ impl Egress {
             lifted_denials: handle.lifted_denials.clone(),
             request_receiver,
             start_receiver,
+            starts: handle.starts.clone(),
             kind_receiver,
             fetch_sender,
             fetch_receiver,
@@ -279,7 +279,8 @@ impl Egress {
         let Some((epoch, source)) = self.get_track(path).get_acceptable_epoch() else { return false };
         let (binding, fetch_sender) = (self.bind_track(path, epoch, source), self.fetch_sender.clone());
         if binding == Binding::Serve {
-            self.get_track(path).accept_request(fetch_sender);
+            let starts = self.starts.clone();
+            self.get_track(path).accept_request(fetch_sender, starts);
         }
         binding == Binding::Wait
     }

@@ -6,7 +6,9 @@ use moq_net::group;
 use tokio::time::Instant;
 
 use super::group_log::GroupLog;
-use super::writer::INCOMPLETE_GROUP_ERROR;
+
+/// What viewers see when the mesh lost part of a group, or the publisher abandoned it.
+pub(super) const INCOMPLETE_GROUP_ERROR: moq_net::Error = moq_net::Error::Old;
 
 /// A new session that sends only groups below the recorded ones for this long is another encoder with the same `--hop`.
 /// It is also how long the new session may take to continue a group after it has begun a later one.

@@ -14,6 +14,7 @@ use trackmesh::{Epoch, Frame};
 
 use super::backfill::{Backfill, MAX_BACKFILL_DURATION};
 use super::fetch::{decode_groups, write_frames};
+use super::starts::{DeclaredStart, TrackStarts};
 use crate::message::{Message, parse_timestamp};
 
 /// A player begins with the lowest group that it has, so earlier groups follow the first one by at least this long.
@@ -33,6 +34,7 @@ pub(super) struct Prefetch {
     pending_groups: Range<u64>,
     /// Dropping one lets its subscription begin.
     subscriptions: Vec<oneshot::Sender<()>>,
+    declared_start: Option<DeclaredStart>,
 }
 
 impl Prefetch {
@@ -43,6 +45,7 @@ impl Prefetch {
         info: Option<&track::Info>,
         sequence: u64,
         frame: &Frame,
+        starts: &TrackStarts,
     ) -> Option<Self> {
         let subscription = producer.subscription();
         let timescale = info.map(|info| info.timescale);
@@ -54,6 +57,7 @@ impl Prefetch {
             write_time: Instant::now() + WRITE_DELAY,
             pending_groups: sequence..sequence,
             subscriptions: Vec::new(),
+            declared_start: None,
         })?;
         prefetch.backfill.frames.push(frame.clone());
         // A moq-transport or moq-lite 02 viewer that has joined the empty track has neither a start nor a max age.
@@ -62,7 +66,9 @@ impl Prefetch {
         {
             // A client abandons its open group if the track starts above it. That is right if the backfill has missed the group.
             if subscription.start.is_none_or(|start| start.group >= sequence) {
-                prefetch.producer.start_at(sequence.saturating_sub(DECLARED_GROUP_COUNT)).ok()?;
+                let start = sequence.saturating_sub(DECLARED_GROUP_COUNT);
+                prefetch.producer.start_at(start).ok()?;
+                prefetch.declared_start = Some(starts.declare_start(&frame.track, start));
             }
             prefetch.extend_target(0, MAX_BACKFILL_DURATION);
         }
@@ -134,6 +140,7 @@ impl Prefetch {
                 .and_then(|group| write_frames(group, frames));
         }
         let _ = self.producer.start_at(None);
+        self.declared_start = None;
         self.pending_groups.end = self.pending_groups.start;
         self.subscriptions.clear();
         true
@@ -165,7 +172,8 @@ mod tests {
         let producer = broadcast::Info::new().produce().create_track("hd", info.clone()).unwrap();
         let subscription = track::Subscription::default().with_max_age(max_age);
         let viewer = producer.subscribe(subscription.with_start(start.map(track::Position::group)));
-        (Prefetch::new(producer, Some(&info), LIVE_GROUP, &build_frames(LIVE_GROUP)[1]), viewer)
+        let starts = TrackStarts::new(tokio::sync::mpsc::unbounded_channel().0);
+        (Prefetch::new(producer, Some(&info), LIVE_GROUP, &build_frames(LIVE_GROUP)[1], &starts), viewer)
     }
 
     #[tokio::test]

@@ -4,12 +4,12 @@ use std::time::Instant;
 
 use trackmesh::{Epoch, Path, Prefix, Source, SourceState};
 
+use super::Egress;
 use super::broadcast::{Binding, Broadcast, SourceChange};
 use super::tail::{MAX_TAIL_DURATION, PAUSE_DURATION, is_within};
 use super::track::EgressTrack;
-use super::{Egress, is_catalog};
-use crate::ingest::MAX_TRACKS;
-use crate::names::get_broadcast_prefix;
+use crate::limits::MAX_TRACKS;
+use crate::names::{get_broadcast_prefix, is_catalog};
 
 impl Egress {
     /// Only a broadcast of native tracks can exceed the limit, which bounds the work for each event.

@@ -5,10 +5,9 @@ use std::time::{Duration, Instant};
 
 use trackmesh::{Path, Prefix};
 
-use super::is_catalog;
 use super::viewed_tracks::ViewedTracks;
 use crate::config::PrefetchConfig;
-use crate::names::{get_broadcast_prefix, get_last_segment, get_track_name};
+use crate::names::{get_broadcast_prefix, get_last_segment, get_track_name, is_catalog};
 
 /// The time between two selections.
 const SELECTION_INTERVAL: Duration = Duration::from_millis(300);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use trackmesh::{Source, SourceState};
 
-use crate::ingest::{get_run_id_range, is_same_broadcast};
+use crate::ids::{get_run_id_range, is_same_broadcast};
 
 /// The sources that have listed tracks in one broadcast. No operation takes linear time, because each track may have its own.
 #[derive(Default)]

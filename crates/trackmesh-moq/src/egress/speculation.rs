@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 
 use trackmesh::Path;
 
-use super::is_catalog;
 use super::viewed_tracks::ViewedTracks;
-use crate::names::{get_broadcast_prefix, get_last_segment};
+use crate::names::{get_broadcast_prefix, get_last_segment, is_catalog};
 
 /// Covers a round trip to another region for the catalog, and two between the viewer and the gateway.
 const SPECULATION_DURATION: Duration = Duration::from_millis(1500);

@@ -9,9 +9,10 @@ use trackmesh::{EndReason, Epoch, Frame, Source};
 use super::fetch::FetcherRequest;
 use super::group_log::GroupLog;
 use super::open_group::OpenGroup;
+use super::starts::TrackStarts;
 use super::tail::{MAX_TAIL_DURATION, Tail, is_within};
 use super::writer::{FinishedTrack, TrackWriter, decode_track_info};
-use crate::ingest::may_be_same_encoder;
+use crate::ids::may_be_same_encoder;
 use crate::message::Message;
 
 /// How long a request waits for its track to be listed. A catalog may arrive before the listing does.
@@ -145,7 +146,11 @@ impl EgressTrack {
     }
 
     /// Serves the waiting request from the open group.
-    pub(super) fn accept_request(&mut self, fetch_sender: mpsc::UnboundedSender<FetcherRequest>) {
+    pub(super) fn accept_request(
+        &mut self,
+        fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
+        starts: TrackStarts,
+    ) {
         let Some(first_frame) = self.open_group.get_frames().first() else { return };
         if self.served_epoch.replace(first_frame.epoch) != Some(first_frame.epoch) {
             self.finished_track = None;
@@ -162,6 +167,7 @@ impl EgressTrack {
             first_frame,
             served_groups,
             fetch_sender,
+            starts,
         ));
         self.open_group.get_frames()[start_index..].iter().for_each(|frame| writer.write_frame(frame));
     }
@@ -363,7 +369,7 @@ mod tests {
         let (broadcast, mut track) = (moq_net::broadcast::Info::new().produce(), EgressTrack::default());
         track.handle_request(broadcast.reserve_track("hd").unwrap());
         start_epoch(&mut track, second, Epoch(2), 5);
-        track.accept_request(mpsc::unbounded_channel().0);
+        track.accept_request(mpsc::unbounded_channel().0, TrackStarts::new(mpsc::unbounded_channel().0));
         track.handle_end(EndReason::Superseded);
         start_epoch(&mut track, first, Epoch(1), 3);
 

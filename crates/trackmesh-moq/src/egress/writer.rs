@@ -14,15 +14,13 @@ use trackmesh::{Epoch, FetchError, Frame};
 use super::backfill::{Backfill, MAX_BACKFILL_DURATION};
 use super::fetch::{Fetcher, FetcherRequest, GroupNumbers};
 use super::group_log::GroupLog;
-use super::handle::NEWEST_GROUP;
-use super::is_catalog;
-use super::overlap::{GroupAction, Overlap};
+use super::overlap::{GroupAction, INCOMPLETE_GROUP_ERROR, Overlap};
 use super::prefetch::Prefetch;
+use super::starts::{NEWEST_GROUP, TrackStarts};
 use super::tail::MAX_TAIL_DURATION;
 use crate::message::{Message, parse_timestamp};
+use crate::names::is_catalog;
 
-/// What viewers see when the mesh lost part of a group, or the publisher abandoned it.
-pub(super) const INCOMPLETE_GROUP_ERROR: Error = Error::Old;
 /// What viewers see when a track ends without its last group. On moq-transport, `Cancel` would be a clean end.
 const INCOMPLETE_TRACK_ERROR: Error = Error::Dropped;
 /// Mesh group 0 holds several MoQ groups. A session sends the newest first, and a player begins with the first that it
@@ -104,6 +102,7 @@ pub(super) struct TrackWriter {
     /// Nor has a source that returns, whose earlier groups viewers have had.
     needs_prefetch: bool,
     prefetch: Option<Prefetch>,
+    starts: TrackStarts,
     hold_deadline: Option<Instant>,
     held_frames: Vec<Frame>,
     /// Until when the track is kept without a viewer.
@@ -122,6 +121,7 @@ impl TrackWriter {
         first_frame: &Frame,
         served_groups: GroupLog,
         fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
+        starts: TrackStarts,
     ) -> Self {
         let info = decode_track_info(first_frame);
         let timescale = info.as_ref().map(|info| info.timescale);
@@ -140,6 +140,7 @@ impl TrackWriter {
             info,
             needs_prefetch: !overlap.is_catalog && overlap.log.get_first_sequence().is_none(),
             prefetch: None,
+            starts,
             producer,
             timescale,
             open_group: None,
@@ -328,7 +329,8 @@ impl TrackWriter {
         }
         self.abort_next_group();
         if std::mem::take(&mut self.needs_prefetch) {
-            self.prefetch = Prefetch::new(self.producer.clone(), self.info.as_ref(), sequence, frame);
+            self.prefetch =
+                Prefetch::new(self.producer.clone(), self.info.as_ref(), sequence, frame, &self.starts);
         }
         self.open_group = match self.producer.create_group(group::Info { sequence }) {
             // Another session of the encoder may repeat a fetched group, which `overlap` does not record.
@@ -510,6 +512,7 @@ mod tests {
             &build_frame(0, 0, payloads[0].clone()),
             GroupLog::default(),
             mpsc::unbounded_channel().0,
+            TrackStarts::new(mpsc::unbounded_channel().0),
         );
         writer.finish_backfill();
         for (index, payload) in (0..).zip(payloads) {

@@ -14,21 +14,22 @@ use trackmesh::{Path, Prefix, Source};
 use trackmesh_auth::AccessPolicy;
 
 use super::DRAIN_TIMEOUT;
-use super::catalog::{CATALOG_NAMES, NamedTracks, is_catalog_name};
+use super::catalog::NamedTracks;
 use super::mesh_track::MeshTrack;
 use super::recreation::wait_for_recreation;
-use super::source_ids::is_anonymous;
 use super::track::{CopyOutcome, copy_track};
 use crate::context::Phase;
 use crate::egress::LiftedDenials;
+use crate::ids::is_anonymous;
+use crate::limits::MAX_TRACKS;
 use crate::lite::Draft;
 use crate::memory::MeteredPublisher;
-use crate::names::{TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix};
+use crate::names::{
+    CATALOG_NAMES, TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix, is_catalog_name,
+};
 use crate::origin::MAX_RECOVERY_AGE;
 use crate::refusal::Refusal;
 
-/// Live tracks of one broadcast. A hang catalog has at most 64 renditions.
-pub(crate) const MAX_TRACKS: usize = 256;
 /// The delay before an expected track is requested again. It doubles up to [`MAX_RETRY_DELAY`].
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);

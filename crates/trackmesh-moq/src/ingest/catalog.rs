@@ -4,18 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use serde_json::Value;
 
+use crate::limits::MAX_CATALOG_BYTES;
+use crate::names::is_catalog_name;
 use crate::refusal::Refusal;
-
-/// The catalogs of hang, of the MoQ Streaming Format (MSF) and of Cloudflare's `moq-pub`.
-pub(super) const CATALOG_NAMES: [&str; 4] = ["catalog.json", COMPRESSED_CATALOG_NAME, "catalog", ".catalog"];
-/// A compressed copy of `catalog.json`, which is forwarded without being parsed. The others are JSON.
-pub(super) const COMPRESSED_CATALOG_NAME: &str = "catalog.json.z";
-/// Bounds parsing time and memory. A catalog of 64 renditions takes about 100 KiB.
-pub(crate) const MAX_CATALOG_BYTES: usize = 1 << 20;
-
-pub(crate) fn is_catalog_name(name: &str) -> bool {
-    CATALOG_NAMES.contains(&name)
-}
 
 /// A track that a catalog names.
 pub(super) struct CatalogTrack {

@@ -23,23 +23,18 @@ use trackmesh_auth::parse_unverified_permissions;
 use trackmesh_service::log_limited;
 
 use self::broadcast::BroadcastCopy;
-pub(crate) use self::broadcast::MAX_TRACKS;
-pub(crate) use self::catalog::{MAX_CATALOG_BYTES, is_catalog_name};
 use self::source_ids::SourceIds;
-pub(crate) use self::source_ids::{get_run_id_range, is_same_broadcast, may_be_same_encoder};
-pub(crate) use self::track_start::MAX_OVERLAP_DURATION;
 use self::track_start::compute_overlap_duration;
 use crate::access::Access;
 use crate::context::Context;
 use crate::egress::{BroadcastListing, ListingRequest, serve_listings};
 use crate::ids::derive_hop;
+use crate::limits::MAX_BROADCASTS;
 use crate::memory::MeteredPublisher;
 use crate::names::{get_broadcast_name, parse_broadcast_prefix};
 use crate::origin::{resolve_again, spawn_origin};
 use crate::refusal::{Refusal, truncate_text};
 
-/// Live broadcasts of one session. An encoder has one for each camera.
-pub(crate) const MAX_BROADCASTS: usize = 1024;
 /// How long past groups can be fetched: the age that hang encoders declare, on which HLS playlists rely.
 const CACHE_DURATION: Duration = Duration::from_secs(30);
 /// After the MoQ session has closed, bounds the copying of its last groups, and then their delivery.

@@ -1,43 +1,16 @@
 //! The id of a broadcast's source. It stays the same when the encoder moves to another session or gateway.
 
 use std::collections::HashMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use moq_net::{Hop, Version};
 use tokio::time::Instant;
-use trackmesh::Source;
 
 use super::broadcast::get_drain_timeout;
-use crate::ids::derive_id;
+use crate::ids::{ANONYMOUS_ID_MASK, RUN_ID_MASK, derive_id};
 
 /// Bounds the time from the end of a retracted broadcast's tracks until no gateway lists its source as live.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// These bits are zero in the source id of an encoder that has no hop id.
-const ANONYMOUS_ID_MASK: u64 = 0xffff;
-
-/// Only these bits change when an encoder restarts a broadcast within a session, so its next session can find the id.
-const RUN_ID_MASK: u64 = 0xff_ffff << 16;
-
-/// Returns a range that includes the ids of all runs of the broadcast with source `id`.
-pub(crate) fn get_run_id_range(id: u64) -> RangeInclusive<u64> {
-    id & !RUN_ID_MASK..=id | RUN_ID_MASK
-}
-
-/// Returns whether two source ids are of one encoder's broadcast, which may have restarted in between.
-pub(crate) fn is_same_broadcast(first_id: u64, second_id: u64) -> bool {
-    (first_id ^ second_id) & !RUN_ID_MASK == 0
-}
-
-pub(super) fn is_anonymous(source: Source) -> bool {
-    source.id & ANONYMOUS_ID_MASK == 0
-}
-
-/// Returns whether two sources of a broadcast have the same id, or are both anonymous and have the same priority.
-pub(crate) fn may_be_same_encoder(first: Source, second: Source) -> bool {
-    first.id == second.id || is_anonymous(first) && is_anonymous(second) && first.priority == second.priority
-}
 
 /// Chooses the source ids of one session.
 #[derive(Default)]

@@ -10,12 +10,13 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use trackmesh_service::log_limited;
 
 use super::broadcast::{BroadcastCopy, get_drain_timeout};
-use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
+use super::catalog::Catalog;
 use super::group_queue::GroupQueue;
 use super::mesh_track::MeshTrack;
 use super::track_start::{OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, find_track_start, resume_track};
 use crate::lite::Draft;
 use crate::message::{MAX_PAYLOAD_BYTES, Message};
+use crate::names::{COMPRESSED_CATALOG_NAME, is_catalog_name};
 use crate::origin::MAX_RECOVERY_AGE;
 use crate::refusal::Refusal;
 

@@ -8,6 +8,7 @@ use moq_net::{Timestamp, Version, group, kio, track};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{CACHE_DURATION, RECONNECTION_TIMEOUT};
+use crate::limits::MAX_OVERLAP_DURATION;
 use crate::lite::Draft;
 
 /// A track that is older than this at its subscription was live before this session.
@@ -27,8 +28,6 @@ const MAX_PROBE_ROUNDS: usize = 4;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The media before the newest group that a migrated encoder sends again, if its earlier session has not stalled.
 const OVERLAP_DURATION: Duration = RECONNECTION_TIMEOUT;
-/// That after the longest outage that its tracks outlast: QUIC's idle timeout of 10 s, and the time to reconnect.
-pub(crate) const MAX_OVERLAP_DURATION: Duration = Duration::from_secs(16);
 /// That of the shortest audio frames. Frames that are much closer have their arrival time as their timestamp.
 const MIN_FRAME_INTERVAL: Duration = Duration::from_micros(2500);
 /// Without timestamps, [`OVERLAP_DURATION`] is this many frames of video, or this many bytes of audio.

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moq_net::web_transport_trait::{RecvStream, SendStream, Session};
-use moq_net::{PathOwned, Pattern};
+use moq_net::{PathOwned, Pattern, origin};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::shared_listing::{Change, Entry, Snapshot};
-use super::{CONTROL_PRIORITY, Viewer};
+use super::retractions::Retractions;
+use super::send_order::CONTROL_PRIORITY;
+use super::shared_listing::{Change, Entry, SharedListings, Snapshot};
+use super::wire::Draft;
 
 /// No client has a broadcast below it, so the answer is short.
 const ROUND_TRIP_PREFIX: &str = "trackmesh-probe";
@@ -20,8 +22,18 @@ const ROUND_TRIP_TIMEOUT: Duration = Duration::from_secs(60);
 /// Streams are independent, so the retraction and the requests that cross it may be this much slower than the round trip.
 const REORDER_MARGIN: Duration = Duration::from_millis(100);
 
+/// What the announcement streams of one session share.
+pub(super) struct AnnouncementViewer<S> {
+    pub transport: Arc<S>,
+    pub draft: Draft,
+    /// Has the broadcasts that the viewer may get.
+    pub origin: origin::Consumer,
+    pub listings: SharedListings,
+    pub retractions: Retractions,
+}
+
 pub(super) struct AnnouncementStream<S: Session> {
-    viewer: Arc<Viewer<S>>,
+    viewer: Arc<AnnouncementViewer<S>>,
     prefix: PathOwned,
     /// The serials of the stream's first announcements, whose numbers on this stream are their indexes.
     initial_serials: Arc<[u64]>,
@@ -36,7 +48,7 @@ pub(super) struct AnnouncementStream<S: Session> {
 }
 
 impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S> {
-    pub(super) fn new(viewer: Arc<Viewer<S>>, prefix: PathOwned) -> Self {
+    pub(super) fn new(viewer: Arc<AnnouncementViewer<S>>, prefix: PathOwned) -> Self {
         let (initial_serials, later_ids, next_id, deferred_entries, confirmations) = Default::default();
         Self { viewer, prefix, initial_serials, later_ids, next_id, deferred_entries, confirmations }
     }
@@ -91,7 +103,7 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S>
             self.later_ids.insert(entry.serial, self.next_id);
             self.next_id += 1;
         }
-        let Viewer { draft, origin, .. } = &*self.viewer;
+        let AnnouncementViewer { draft, origin, .. } = &*self.viewer;
         draft.encode_announcement(&entry.suffix, previous_id, entry.cost, [entry.first_hop, origin.hop()])
     }
 
@@ -116,7 +128,7 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S>
 }
 
 /// MoQ acknowledges no retraction, so this makes a request and withdraws it. Any answer shows that the client has read it.
-async fn wait_for_round_trip<S: Session>(viewer: &Viewer<S>) -> Option<()> {
+async fn wait_for_round_trip<S: Session>(viewer: &AnnouncementViewer<S>) -> Option<()> {
     let (mut writer, mut reader) = viewer.transport.open_bi().await.ok()?;
     writer.set_priority(CONTROL_PRIORITY);
     writer.write_all(&viewer.draft.encode_announcement_request(ROUND_TRIP_PREFIX)).await.ok()?;

@@ -6,55 +6,38 @@ use bytes::Bytes;
 use moq_net::web_transport_trait::{RecvStream, Session, Stats};
 use tokio::sync::{Mutex, mpsc};
 
-use super::subscription::{Subscription, Subscriptions};
-
 pub(super) type RequestStream<S> = (<S as Session>::SendStream, ReplayedStream<<S as Session>::RecvStream>);
 
 #[derive(Clone)]
 pub(crate) struct FilteredTransport<S: Session> {
     /// The MoQ library clones its transport for each group, and a clone of `S` copies the client's HTTP request.
     pub(super) inner: Arc<S>,
-    filter: Arc<OnceLock<Filter<S>>>,
-}
-
-struct Filter<S: Session> {
     /// The source of the bidirectional streams that the MoQ library accepts.
-    requests: Mutex<mpsc::UnboundedReceiver<RequestStream<S>>>,
-    subscriptions: Arc<Subscriptions>,
+    requests: Arc<OnceLock<Mutex<mpsc::UnboundedReceiver<RequestStream<S>>>>>,
 }
 
 /// A stream of which `head` has been read already.
 pub(crate) struct ReplayedStream<R> {
     pub(super) head: Bytes,
     pub(super) inner: R,
-    /// It sees all that follows `head`.
-    pub(super) subscription: Option<Arc<Subscription>>,
 }
 
 impl<R> From<R> for ReplayedStream<R> {
     fn from(inner: R) -> Self {
-        Self { head: Bytes::new(), inner, subscription: None }
+        Self { head: Bytes::new(), inner }
     }
 }
 
 impl<S: Session> FilteredTransport<S> {
     pub(crate) fn new(inner: S) -> Self {
-        Self { inner: inner.into(), filter: Arc::default() }
+        Self { inner: inner.into(), requests: Arc::default() }
     }
 
     /// Makes the MoQ library accept only the bidirectional streams that are sent to the result.
-    pub(super) fn divert_requests(
-        &self,
-        subscriptions: Arc<Subscriptions>,
-    ) -> mpsc::UnboundedSender<RequestStream<S>> {
+    pub(super) fn divert_requests(&self) -> mpsc::UnboundedSender<RequestStream<S>> {
         let (sender, receiver) = mpsc::unbounded_channel();
-        self.filter.get_or_init(|| Filter { requests: receiver.into(), subscriptions });
+        self.requests.get_or_init(|| receiver.into());
         sender
-    }
-
-    /// Returns `None` unless the client is a moq-lite viewer.
-    pub(super) fn get_subscriptions(&self) -> Option<&Arc<Subscriptions>> {
-        self.filter.get().map(|filter| &filter.subscriptions)
     }
 }
 
@@ -64,7 +47,7 @@ impl<S: Session> Session for FilteredTransport<S> {
     type Error = S::Error;
 
     async fn accept_bi(&self) -> Result<RequestStream<S>, S::Error> {
-        if let Some(Filter { requests, .. }) = self.filter.get()
+        if let Some(requests) = self.requests.get()
             && let Some(stream) = requests.lock().await.recv().await
         {
             return Ok(stream);
@@ -126,11 +109,7 @@ impl<R: RecvStream> RecvStream for ReplayedStream<R> {
         if !self.head.is_empty() {
             return Ok(Some(self.head.split_to(self.head.len().min(max_length))));
         }
-        let chunk = self.inner.read_chunk(max_length).await?;
-        if let (Some(subscription), Some(chunk)) = (&self.subscription, &chunk) {
-            subscription.observe_updates(chunk);
-        }
-        Ok(chunk)
+        self.inner.read_chunk(max_length).await
     }
 
     fn stop(&mut self, code: u32) {

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use moq_net::{Hop, Path, PathOwned, StreamError, VarInt, Version, origin};
+use moq_net::track::{Position, Subscription};
+use moq_net::{Datagram, Error, Hop, Path, PathOwned, StreamError, VarInt, Version, origin};
 
-use crate::egress::NEWEST_GROUP;
+/// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
+pub(super) const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 const GROUP_STREAM: u64 = 0;
 const ANNOUNCE_STREAM: u64 = 1;
@@ -23,12 +25,10 @@ pub(super) enum Request {
     Announcements {
         prefix: PathOwned,
     },
-    /// For a track's groups or properties. `start` is the group that a subscription names, with its max age.
-    /// It is [`NEWEST_GROUP`] for a subscription that names none and accepts no older one.
+    /// For a track's groups or properties.
     Track {
         broadcast: PathOwned,
         name: String,
-        start: Option<(u64, Duration)>,
         /// The id of a subscription, with what it asks for.
         subscription: Option<(u64, Preferences)>,
     },
@@ -36,12 +36,28 @@ pub(super) enum Request {
     Other,
 }
 
-/// The fields of a subscription, or of its update, that decide how a group is sent.
+/// The fields of a subscription, or of its update.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Preferences {
+    pub priority: u8,
     pub max_age: Duration,
-    /// Whether it names a last group, of which it may want only a part.
-    pub has_end: bool,
+    pub start: Option<Position>,
+    /// The last group, with the index of its last frame if only a part is requested.
+    pub end: Option<(u64, Option<u64>)>,
+}
+
+impl Preferences {
+    pub(super) fn to_subscription(self) -> Subscription {
+        let end = self.end.and_then(|(sequence, index)| match index {
+            Some(index) => Position::after(sequence, index),
+            None => Position::after_group(sequence),
+        });
+        Subscription::default()
+            .with_priority(self.priority)
+            .with_max_age(self.max_age)
+            .with_start(self.start)
+            .with_end(end)
+    }
 }
 
 fn read_integer(input: &mut &[u8]) -> Option<u64> {
@@ -72,6 +88,17 @@ fn encode_message(message_type: Option<u64>, body: &[u8]) -> Vec<u8> {
     let mut message = Vec::new();
     message_type.into_iter().for_each(|message_type| write_integer(&mut message, message_type));
     write_bytes(&mut message, body);
+    message
+}
+
+/// The same for a body of at most 7 `values`, whose length takes one byte.
+fn encode_integer_message(message_type: u64, values: &[u64]) -> Vec<u8> {
+    let mut message = Vec::with_capacity(64);
+    write_integer(&mut message, message_type);
+    message.put_u8(0);
+    let body_start = message.len();
+    values.iter().for_each(|value| write_integer(&mut message, *value));
+    message[body_start - 1] = (message.len() - body_start) as u8;
     message
 }
 
@@ -110,48 +137,98 @@ impl Draft {
         if stream_type == ANNOUNCE_STREAM {
             return Some(Request::Announcements { prefix: path });
         }
-        let (name, mut start) = (read_string(&mut body)?.into(), None);
-        let mut preferences = Preferences { max_age: Duration::MAX, has_end: false };
-        if id.is_some() && self.0 >= 3 {
-            let group;
-            (preferences, group) = self.decode_preferences(body)?;
-            let max_age = preferences.max_age;
-            start = group.or(max_age.is_zero().then_some(NEWEST_GROUP)).map(|group| (group, max_age));
-        }
-        Some(Request::Track { broadcast: path, name, start, subscription: id.map(|id| (id, preferences)) })
+        let name = read_string(&mut body)?.into();
+        let subscription = match id {
+            Some(id) => Some((id, self.decode_preferences(body)?)),
+            None => None,
+        };
+        Some(Request::Track { broadcast: path, name, subscription })
     }
 
-    /// Also returns the first group that `body` names.
-    fn decode_preferences(self, mut body: &[u8]) -> Option<(Preferences, Option<u64>)> {
-        let _priority = body.try_get_u8().ok()?;
+    fn decode_preferences(self, mut body: &[u8]) -> Option<Preferences> {
+        let priority = body.try_get_u8().ok()?;
+        if self.0 <= 2 {
+            return body.is_empty().then_some(Preferences {
+                priority,
+                max_age: Duration::MAX,
+                start: None,
+                end: None,
+            });
+        }
         let _is_ordered = self.0 <= 5 && body.try_get_u8().ok()? != 0;
         let max_age = Duration::from_millis(read_integer(&mut body)?);
-        // Zero names no group, and the drafts before 06 add 1 to the others.
-        let group = Some(read_integer(&mut body)?).filter(|group| *group > 0);
-        let has_end = read_integer(&mut body)? != 0;
-        Some((Preferences { max_age, has_end }, group.map(|group| group - u64::from(self.0 <= 5))))
+        // An optional field is zero, or its value plus 1. From draft 06 the start is not optional, and zero names none.
+        let (start_field, last_sequence) =
+            (read_integer(&mut body)?, read_integer(&mut body)?.checked_sub(1));
+        let (start, last_index) = if self.0 <= 5 {
+            (start_field.checked_sub(1).map(Position::group), None)
+        } else {
+            let start = Position { group: start_field, frame: read_integer(&mut body)? };
+            (
+                Some(start).filter(|start| *start != Position::group(0)),
+                read_integer(&mut body)?.checked_sub(1),
+            )
+        };
+        let end = last_sequence.map(|sequence| (sequence, last_index));
+        (body.is_empty() && (end.is_some() || last_index.is_none())).then_some(Preferences {
+            priority,
+            max_age,
+            start,
+            end,
+        })
     }
 
     /// Decodes one update of a subscription, and advances `input` past it. Returns `None` if `input` is too short.
-    pub(super) fn decode_update(self, input: &mut &[u8]) -> Option<Preferences> {
+    pub(super) fn decode_update(self, input: &mut &[u8]) -> Option<moq_net::Result<Preferences>> {
         let mut unread = *input;
-        let update = self.decode_preferences(read_bytes(&mut unread)?);
+        let update = self.decode_preferences(read_bytes(&mut unread)?).filter(|_| self.0 >= 3);
         *input = unread;
-        // The MoQ library ends the subscription at a malformed one.
-        Some(
-            update.map_or(Preferences { max_age: Duration::ZERO, has_end: true }, |(preferences, _)| {
-                preferences
-            }),
-        )
+        Some(update.ok_or(Error::ProtocolViolation))
     }
 
-    /// Returns the subscription id and the sequence, if `header` is exactly that of a stream with a whole group.
-    pub(super) fn decode_group_header(self, mut header: &[u8]) -> Option<(u64, u64)> {
-        let (stream_type, mut body) = (read_integer(&mut header)?, read_bytes(&mut header)?);
-        let (id, sequence) = (read_integer(&mut body)?, read_integer(&mut body)?);
-        let first_index = if self.0 >= 6 { read_integer(&mut body)? } else { 0 };
-        (stream_type == GROUP_STREAM && first_index == 0 && body.is_empty() && header.is_empty())
-            .then_some((id, sequence))
+    /// Returns the message that accepts a subscription, if this draft has one.
+    pub(super) fn encode_subscription_ok(self, priority: u8) -> Option<Vec<u8>> {
+        match self.0 {
+            1 => Some(encode_message(None, &[priority])),
+            2 => Some(encode_message(None, &[])),
+            3 | 4 => Some(encode_message(Some(0), &[priority, 0, 0, 0, 0])),
+            _ => None,
+        }
+    }
+
+    /// Returns the message that names a subscription's lowest group, if this draft has one.
+    pub(super) fn encode_subscription_start(self, sequence: u64) -> Option<Vec<u8>> {
+        (self.0 >= 5).then(|| encode_integer_message(0, &[sequence]))
+    }
+
+    /// Returns the message that names the sequence after a track's last group, if this draft has one.
+    pub(super) fn encode_subscription_end(self, sequence: u64) -> Option<Vec<u8>> {
+        (self.0 >= 5).then(|| encode_integer_message(1, &[sequence]))
+    }
+
+    /// Returns `None` if this draft has no datagrams.
+    pub(super) fn encode_datagram(self, subscription_id: u64, datagram: &Datagram) -> Option<Vec<u8>> {
+        (self.0 >= 5).then(|| {
+            let mut message = Vec::new();
+            for value in [subscription_id, datagram.sequence, datagram.timestamp.value()] {
+                write_integer(&mut message, value);
+            }
+            message.put_slice(&datagram.payload);
+            message
+        })
+    }
+
+    /// Returns the start of a stream that has group `sequence` from frame `first_index`.
+    pub(super) fn encode_group_header(
+        self,
+        subscription_id: u64,
+        sequence: u64,
+        first_index: u64,
+    ) -> Vec<u8> {
+        encode_integer_message(
+            GROUP_STREAM,
+            &[subscription_id, sequence, first_index][..2 + usize::from(self.0 >= 6)],
+        )
     }
 
     /// Appends what precedes a frame of `byte_count` bytes. `previous_timestamp` is 0 for the first of a group.
@@ -264,21 +341,22 @@ impl Draft {
 mod tests {
     use super::*;
 
+    const MAX_AGE: Duration = Duration::from_millis(50);
+
     #[test]
-    fn decodes_the_start_of_a_subscription_once_it_is_complete() {
-        for (draft, fields, expected_group) in [
-            (2, &[0][..], None),
-            (5, &[0, 0, 50, 0, 0], None),
-            (5, &[0, 0, 50, 8, 0], Some(7)),
-            (6, &[0, 50, 0, 0, 0, 0], None),
-            (6, &[0, 50, 8, 0, 0, 0], Some(8)),
+    fn decodes_a_subscription_once_it_is_complete() {
+        for (draft, fields, start, end) in [
+            (2, &[3][..], None, None),
+            (5, &[3, 0, 50, 0, 0], None, None),
+            (5, &[3, 0, 50, 8, 10], Some(Position::group(7)), Some((9, None))),
+            (6, &[3, 50, 0, 0, 0, 0], None, None),
+            (6, &[3, 50, 8, 0, 0, 0], Some(Position::group(8)), None),
+            (6, &[3, 50, 0, 10, 2, 5], Some(Position { group: 0, frame: 2 }), Some((9, Some(4)))),
         ] {
             let message = encode_message(Some(SUBSCRIBE_STREAM), &[b"\x09\x03cam\x02hd", fields].concat());
-            let start = expected_group.map(|group| (group, Duration::from_millis(50)));
-            let max_age = if draft <= 2 { Duration::MAX } else { Duration::from_millis(50) };
-            let subscription = Some((9, Preferences { max_age, has_end: false }));
-            let expected =
-                Request::Track { broadcast: Path::new("cam"), name: "hd".into(), start, subscription };
+            let max_age = if draft <= 2 { Duration::MAX } else { MAX_AGE };
+            let subscription = Some((9, Preferences { priority: 3, max_age, start, end }));
+            let expected = Request::Track { broadcast: Path::new("cam"), name: "hd".into(), subscription };
             assert_eq!(Draft(draft).decode_request(&mut &message[..]), Some(expected), "draft {draft}");
             assert!(
                 (0..message.len())
@@ -288,28 +366,19 @@ mod tests {
     }
 
     #[test]
-    fn subscription_without_a_start_and_a_max_age_starts_at_the_newest_group() {
-        let message = encode_message(Some(SUBSCRIBE_STREAM), b"\x09\x03cam\x02hd\0\0\0\0\0\0");
-        let start = Some((NEWEST_GROUP, Duration::ZERO));
-        let subscription = Some((9, Preferences { max_age: Duration::ZERO, has_end: false }));
-        let expected = Request::Track { broadcast: Path::new("cam"), name: "hd".into(), start, subscription };
-        assert_eq!(Draft(6).decode_request(&mut &message[..]), Some(expected));
-    }
-
-    #[test]
     fn decodes_each_complete_update() {
-        let mut input = &b"\x06\0\x32\0\0\0\0\x06\0\x05\0\x09\0\0\x06\0"[..];
-        let updates = Vec::from_iter(std::iter::from_fn(|| Draft(6).decode_update(&mut input)));
-        let expected = [(50, false), (5, true)]
-            .map(|(max_age_ms, has_end)| Preferences { max_age: Duration::from_millis(max_age_ms), has_end });
-        assert_eq!((&updates[..], input), (&expected[..], &b"\x06\0"[..]));
+        let mut input = &b"\x06\0\x32\0\0\0\0\x06\0\x32\0\x09\0\0\x06\0\x32\0\0\0\x01\x06\0"[..];
+        let updates =
+            Vec::from_iter(std::iter::from_fn(|| Draft(6).decode_update(&mut input).map(Result::ok)));
+        let [unbounded, bounded] = [None, Some((8, None))]
+            .map(|end| Some(Preferences { priority: 0, max_age: MAX_AGE, start: None, end }));
+        assert_eq!((&updates[..], input), (&[unbounded, bounded, None][..], &b"\x06\0"[..]));
     }
 
     #[test]
-    fn leaves_a_partial_group_to_the_library() {
-        assert_eq!(Draft(5).decode_group_header(b"\0\x02\x09\x07"), Some((9, 7)));
-        assert_eq!(Draft(6).decode_group_header(b"\0\x03\x09\x07\0"), Some((9, 7)));
-        assert_eq!(Draft(6).decode_group_header(b"\0\x03\x09\x07\x01"), None);
+    fn names_the_first_frame_of_a_group_from_draft_06() {
+        assert_eq!(Draft(5).encode_group_header(9, 7, 0), b"\0\x02\x09\x07");
+        assert_eq!(Draft(6).encode_group_header(9, 64, 1), b"\0\x04\x09\x40\x40\x01");
     }
 
     #[test]

@@ -14,28 +14,15 @@ use moq_net::{Error, broadcast, origin};
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
-use self::track::TrackReplay;
+use self::track::{IDLE_TIMEOUT, TrackReplay};
 use crate::context::Context;
 use crate::names::{build_track_path, parse_broadcast_prefix};
 use crate::origin::spawn_origin;
 
-/// How long a broadcast or a track is kept without a viewer. A viewer's requests for one are a round trip apart.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the tracks that one session makes the gateway pace, in one broadcast.
 const MAX_TRACKS_PER_BROADCAST: usize = 16;
 /// Bounds the broadcasts that one session replays at once.
 const MAX_BROADCASTS: usize = 64;
-
-/// What a replay does with a track.
-#[derive(Clone, Copy, Eq, PartialEq)]
-pub(crate) enum TrackKind {
-    /// Video or audio from a MoQ encoder, which is delayed.
-    Media,
-    /// Video or audio from `pub` or the library. Its past frames have no timestamps, so it is refused.
-    UntimedMedia,
-    /// A catalog, or another track whose timestamps say nothing of the present time. It stays live.
-    Sparse,
-}
 
 /// Dropping it ends all its tracks.
 pub(crate) struct Replay {

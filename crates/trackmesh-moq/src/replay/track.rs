@@ -13,10 +13,12 @@ use trackmesh_service::log_limited;
 
 use super::live_edge::{LiveEdge, follow_track, to_seconds};
 use super::search::TimeSearch;
-use super::{IDLE_TIMEOUT, TrackKind};
 use crate::context::Context;
+use crate::egress::TrackKind;
 use crate::refusal::REWIND_UNAVAILABLE;
 
+/// How long a broadcast or a track is kept without a viewer. A viewer's requests for one are a round trip apart.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The media that is fetched before it is due, in seconds. It covers a few round trips to the encoder's region.
 const READ_AHEAD_SECONDS: f64 = 2.0;
 /// Bounds the groups of [`READ_AHEAD_SECONDS`].
