@@ -17,6 +17,7 @@ const recordings = await Promise.all(CAMERA_COLOURS.map(([colour]) => encodeLadd
 
 async function startTrackmesh(test, flags) {
   const { ingest, egress, trunk, edge } = await startRegions(test, [FILE_ORIGIN_FLAG, ...flags]);
+  egress.link.downlink.bitsPerSecond = Infinity;
   return { ingestUrl: ingest.url, viewerUrl: egress.link.url, trunk, edge };
 }
 

@@ -55,7 +55,7 @@ class Direction {
   }
 }
 
-/** Returns `{ address, url, downlink }`. Setting `downlink.bitsPerSecond` limits what `targetAddress` sends. */
+/** Returns `{ address, url, uplink, downlink }`. Setting `downlink.bitsPerSecond` limits what `targetAddress` sends. */
 export async function startLink(test, targetAddress, roundTripMs) {
   const [port, targetPort] = [await findFreePort(), Number(targetAddress.split(":")[1])];
   const [uplink, downlink] = [new Direction(roundTripMs / 2), new Direction(roundTripMs / 2)];
@@ -75,5 +75,5 @@ export async function startLink(test, targetAddress, roundTripMs) {
   });
   await Promise.all([server.listen(port, HOST), listener.bind(port, HOST)].map((socket) => once(socket.unref(), "listening")));
   test.after(() => server.close());
-  return { address: `${HOST}:${port}`, url: `http://${HOST}:${port}/`, downlink };
+  return { address: `${HOST}:${port}`, url: `http://${HOST}:${port}/`, uplink, downlink };
 }

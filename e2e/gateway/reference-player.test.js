@@ -8,7 +8,7 @@ import { promisify } from "node:util";
 
 import { TRACKMESH, createDirectory, waitUntil } from "../harness.js";
 import { listChecksums } from "./ffmpeg.js";
-import { MATCH, encodeLadder, openReferencePlayer, readPicture, startCamera, startRegions, startViewerGateway } from "./regions.js";
+import { MATCH, VIEWER_BITS_PER_SECOND, encodeLadder, openReferencePlayer, readPicture, startCamera, startRegions, startViewerGateway } from "./regions.js";
 
 /** The renditions have the rates of 720p, 360p and 180p, and a quarter of their pixels. */
 const HEIGHT = 360;
@@ -43,7 +43,7 @@ async function checkRenditions(test, { edge }, transport) {
   gateway.link.downlink.bitsPerSecond = 1.5e6;
   const { audioSeconds } = await waitForPicture(page, "a lower rendition", ({ height }) => height < HEIGHT);
   await waitForPicture(page, "audio on the limited link", (picture) => picture.audioSeconds > audioSeconds + 1);
-  gateway.link.downlink.bitsPerSecond = Infinity;
+  gateway.link.downlink.bitsPerSecond = VIEWER_BITS_PER_SECOND;
 
   await page.waitForFunction((height) => player.main?.video.rendition?.config.codedHeight === height, HEIGHT, { timeout: 120_000 });
   assert.deepEqual(errors, []);

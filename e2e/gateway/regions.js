@@ -11,6 +11,7 @@ import { spawnMoq, startGateway } from "./mesh.js";
 export const PLAYER_DIRECTORY = join(REPOSITORY, "examples/player");
 export const MATCH = "league/match-17";
 export const [REGION_ROUND_TRIP_MS, VIEWER_ROUND_TRIP_MS] = [80, 20];
+export const VIEWER_BITS_PER_SECOND = 20e6;
 
 /** Returns the path of a recording with a border of `colour`, whose highest rendition has `height`. */
 export async function encodeLadder(colour, seconds, height) {
@@ -34,11 +35,13 @@ export async function startRegions(test, egressFlags = []) {
   return { trunk, edge, ingest: await startGateway(test, venue), egress: await startViewerGateway(test, edge, egressFlags) };
 }
 
-/** Its `link` is the viewer's. */
+/** Its `link` is the viewer's, and carries 20 Mbit/s. */
 export async function startViewerGateway(test, edge, flags = []) {
   const gateway = await startGateway(test, edge, ["--listen=127.0.0.1:0", "--admin=127.0.0.1:0", ...flags]);
   const adminAddress = await gateway.waitForOutput(/admin=(\S+)\s/);
-  return { ...gateway, adminAddress, link: await startLink(test, gateway.address, VIEWER_ROUND_TRIP_MS) };
+  const link = await startLink(test, gateway.address, VIEWER_ROUND_TRIP_MS);
+  link.downlink.bitsPerSecond = VIEWER_BITS_PER_SECOND;
+  return { ...gateway, adminAddress, link };
 }
 
 /** Opens the reference player. `transport` is "WebTransport" or "WebSocket"; the other is disabled. */

@@ -11,7 +11,7 @@ use crate::certificate::Certificate;
 use crate::config::GatewayConfig;
 use crate::descriptors::DescriptorBudget;
 use crate::egress::EgressHandle;
-use crate::lite::{Feeds, SharedListings};
+use crate::lite::Feeds;
 use crate::load::Load;
 use crate::memory::MemoryBudget;
 use crate::session_table::SessionTable;
@@ -29,7 +29,6 @@ pub(crate) struct Context {
     pub reloads: Notify,
     pub phase: watch::Sender<Phase>,
     pub egress: EgressHandle,
-    pub listings: SharedListings,
     pub sessions: SessionTable,
     pub viewer_metrics: Arc<ViewerMetrics>,
     /// The bound address.

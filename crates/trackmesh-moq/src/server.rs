@@ -72,7 +72,7 @@ impl Gateway {
         let (egress, egress_handle) =
             Egress::connect(&config, memory.viewer_pool.clone(), policy.subscribe(), token.subscribe())
                 .await?;
-        let (reloads, phase, listings) = Default::default();
+        let (reloads, phase) = Default::default();
         let context = Arc::new(Context {
             descriptors: DescriptorBudget::new(config.descriptor_limit, config.relays.len(), worker_count),
             config,
@@ -86,7 +86,6 @@ impl Gateway {
             loads: (0..worker_count).map(|_| Default::default()).collect(),
             feeds: (0..worker_count).map(|_| Default::default()).collect(),
             memory,
-            listings,
             viewer_metrics: Arc::default(),
             listen_address: address,
         });

@@ -16,14 +16,16 @@ use trackmesh_service::{log_limited, redact_tokens};
 
 use crate::access::Access;
 use crate::context::{Context, Phase};
+use crate::group_expiry::GroupExpiry;
 use crate::ingest::Ingest;
 use crate::join_meter::DRIVER_JOIN_POLL_COUNT;
 use crate::link::{Link, resize_windows};
-use crate::lite::{Draft, FilteredTransport, ViewerResources, serve_requests};
+use crate::lite::{Draft, ViewerResources, serve_requests};
 use crate::names::get_broadcast_name;
 use crate::refusal::Refusal;
 use crate::replay::Replay;
 use crate::session_table::{Activity, LinkStats, SessionKind, SessionStatus};
+use crate::transport::FilteredTransport;
 use crate::viewer_log::ViewerLog;
 
 /// The time between two updates of a session's counters and buffer sizes.
@@ -125,14 +127,21 @@ where
     }
     let (session, driver) = handshake.ok().await?;
     let log = Arc::new(ViewerLog::new(context.viewer_metrics.clone()));
-    if let Some((origin, draft)) = viewed_origin.zip(Draft::from_version(session.version())) {
+    let (draft, traffic) =
+        (Draft::from_version(session.version()), context.loads[link.worker_index].traffic.clone());
+    if viewed_origin.is_some() && !draft.is_some_and(Draft::names_start) {
+        context.egress.starts.prepare_all_starts().await;
+    }
+    if draft.is_none() {
+        transport.expire_groups(GroupExpiry::new(session.version(), traffic));
+    } else if let Some((origin, draft)) = viewed_origin.zip(draft) {
         let resources = ViewerResources {
             origin,
             replay_origin,
-            listings: context.listings.clone(),
+            listings: context.egress.listings.clone(),
             starts: context.egress.starts.clone(),
             feeds: context.feeds[link.worker_index].clone(),
-            traffic: context.loads[link.worker_index].traffic.clone(),
+            traffic,
             log: log.clone(),
         };
         serve_requests(transport, draft, link.connection.is_none(), resources);

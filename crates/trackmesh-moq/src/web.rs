@@ -10,21 +10,20 @@ use std::time::Instant;
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::body::Incoming;
-use hyper::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONNECTION, HeaderValue, SEC_WEBSOCKET_PROTOCOL};
+use hyper::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONNECTION, HeaderValue, ORIGIN, SEC_WEBSOCKET_PROTOCOL};
 use hyper::{Request, Response, StatusCode};
 use hyper_tungstenite::HyperWebsocket;
 use hyper_tungstenite::tungstenite::protocol::WebSocketConfig;
 use hyper_util::rt::TokioIo;
-use moq_tokio::quic::DEFAULT_MAX_STREAMS;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
 use crate::context::Context;
-use crate::delayed_resets::DelayedResets;
 use crate::link::{Link, Transport};
 use crate::refusal::Refusal;
 use crate::session::{ClientSession, HandshakeError, accept_session};
+use crate::websocket::accept_websocket;
 
 /// The library clears its whole read buffer, 128 KiB by default, before each read.
 const READ_BUFFER_BYTES: usize = 4 << 10;
@@ -41,6 +40,7 @@ struct Upgrade {
     websocket: HyperWebsocket,
     protocol: String,
     target: String,
+    is_browser: bool,
 }
 
 type HttpResponse = Response<Full<Bytes>>;
@@ -66,14 +66,8 @@ impl WebServer {
             Some(tls) => self.serve_http(tls.accept(stream).await?).await?,
             None => self.serve_http(stream).await?,
         };
-        let Some(Upgrade { websocket, protocol, target }) = upgrade else { return Ok(None) };
-        let mut config = qmux::Config::default();
-        (config.max_streams_bidi, config.max_streams_uni) = (DEFAULT_MAX_STREAMS, DEFAULT_MAX_STREAMS);
-        let session = qmux::ws::Upgraded::new(DelayedResets::new(websocket.await?, &protocol))
-            .with_keep_alive(qmux::ws::KeepAlive::default())
-            .with_session_config(config)
-            .with_alpn(&protocol)
-            .accept();
+        let Some(Upgrade { websocket, protocol, target, is_browser }) = upgrade else { return Ok(None) };
+        let session = accept_websocket(websocket.await?, &protocol, is_browser);
         let link = Link {
             address,
             worker_index,
@@ -82,7 +76,7 @@ impl WebServer {
             connection: None,
             start_time: Instant::now(),
         };
-        accept_session(self.context.clone(), crate::websocket::Session(session), link).await
+        accept_session(self.context.clone(), session, link).await
     }
 
     /// Answers requests until the connection closes or is upgraded.
@@ -136,7 +130,12 @@ impl WebServer {
                 .headers_mut()
                 .insert(SEC_WEBSOCKET_PROTOCOL, protocol.parse().or(Err(StatusCode::BAD_REQUEST))?);
             upgrade_sender
-                .try_send(Upgrade { websocket, protocol, target })
+                .try_send(Upgrade {
+                    websocket,
+                    protocol,
+                    target,
+                    is_browser: request.headers().contains_key(ORIGIN),
+                })
                 .or(Err(StatusCode::BAD_REQUEST))?;
             Ok(response)
         } else if request.uri().path() == "/certificate.sha256" {

@@ -14,6 +14,7 @@ use super::announcement::{Announcement, TrackRequest};
 use super::broadcast::{Broadcast, BroadcastListing};
 use super::retired_hops::RetiredHops;
 use super::switches::SwitchCounters;
+use crate::listings::Listings;
 use crate::names::{TrackName, get_broadcast_name, get_broadcast_prefix};
 
 /// The least time between the retraction of a requested broadcast and its next announcement: a long round trip.
@@ -24,6 +25,7 @@ const RETRACTION_DURATION: Duration = Duration::from_millis(200);
 
 pub(super) struct Directory {
     pub origin: origin::Producer,
+    pub listings: Listings,
     pub switches: Arc<SwitchCounters>,
     request_sender: mpsc::Sender<TrackRequest>,
     /// A broadcast has no announcement while it is new or denied, or if MoQ cannot express its name.
@@ -44,6 +46,7 @@ impl Directory {
     pub(super) fn new(origin: origin::Producer, request_sender: mpsc::Sender<TrackRequest>) -> Self {
         Self {
             origin,
+            listings: Listings::default(),
             switches: Arc::default(),
             request_sender,
             broadcasts: HashMap::new(),
@@ -151,6 +154,7 @@ impl Directory {
                 });
             }
             announcement.withdraw_route();
+            self.listings.set_route(get_broadcast_name(prefix), None);
         }
     }
 
@@ -172,10 +176,16 @@ impl Directory {
                 && let Some(hops) = broadcast.choose_hops(&prefix, &mut self.retired_hops)
             {
                 if announcement.is_none() {
-                    *announcement = Announcement::create(&self.origin, prefix, self.request_sender.clone());
+                    *announcement =
+                        Announcement::create(&self.origin, prefix.clone(), self.request_sender.clone());
                 }
                 if let Some(announcement) = announcement {
+                    let last_hop = hops.last().copied();
                     announcement.announce_route(hops);
+                    self.listings.set_route(
+                        get_broadcast_name(&prefix),
+                        last_hop.filter(|_| announcement.is_announced()),
+                    );
                     announcement.serve_descendants(&self.origin, broadcast.has_unknown_tracks());
                 }
             }

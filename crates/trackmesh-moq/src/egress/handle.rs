@@ -13,6 +13,7 @@ use super::listing::ListingRequest;
 use super::starts::TrackStarts;
 use super::switches::SwitchCounters;
 use crate::limits::MAX_TRACKS;
+use crate::listings::Listings;
 use crate::names::TrackName;
 
 /// A task that has not swept its tracks for this long is not forwarding frames either.
@@ -47,6 +48,7 @@ pub(crate) enum TrackKind {
 pub(crate) struct EgressHandle {
     /// Has every broadcast that viewers may get.
     pub origin: origin::Consumer,
+    pub listings: Listings,
     pub switches: Arc<SwitchCounters>,
     pub starts: TrackStarts,
     pub lifted_denials: LiftedDenials,

@@ -28,7 +28,7 @@ mod track;
 mod viewed_tracks;
 mod writer;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -45,6 +45,7 @@ use trackmesh_auth::AccessPolicy;
 use trackmesh_service::log_limited;
 
 use self::announcement::TrackRequest;
+use self::backfill::MAX_BACKFILL_DURATION;
 pub(crate) use self::broadcast::BroadcastListing;
 use self::broadcast::{Binding, SourceChange};
 use self::directory::Directory;
@@ -87,6 +88,8 @@ pub(crate) struct Egress {
     request_receiver: mpsc::Receiver<TrackRequest>,
     start_receiver: mpsc::UnboundedReceiver<StartRequest>,
     starts: TrackStarts,
+    /// The tracks that may still fetch the groups before their first, each with the time of its start. Oldest first.
+    recent_starts: VecDeque<(Path, Instant)>,
     kind_receiver: mpsc::UnboundedReceiver<(Path, oneshot::Sender<TrackKind>)>,
     /// Each viewed track has at most one fetch in flight.
     fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
@@ -138,6 +141,7 @@ impl Egress {
         let handle = EgressHandle {
             activity: activity.clone(),
             origin: directory.origin.consume(),
+            listings: directory.listings.clone(),
             switches: directory.switches.clone(),
             starts: TrackStarts::new(start_sender),
             kind_sender,
@@ -160,6 +164,7 @@ impl Egress {
             request_receiver,
             start_receiver,
             starts: handle.starts.clone(),
+            recent_starts: VecDeque::new(),
             kind_receiver,
             fetch_sender,
             fetch_receiver,
@@ -210,9 +215,7 @@ impl Egress {
                     requests.drain(..).for_each(|request| self.handle_request(request));
                     self.update_optional_interest();
                 }
-                Some(StartRequest { path, group, max_age, reply }) = self.start_receiver.recv() => {
-                    self.update_writer(&path, |writer| writer.prepare_start(group, max_age, reply))
-                }
+                Some(request) = self.start_receiver.recv() => self.prepare_start(request),
                 // Sending fails only if the session has closed.
                 Some((path, reply)) = self.kind_receiver.recv() => {
                     let _ = self.find_track_kind(&path).map(|kind| reply.send(kind));
@@ -274,11 +277,31 @@ impl Egress {
         }
     }
 
+    fn prepare_start(&mut self, StartRequest { path, group, max_age, barrier }: StartRequest) {
+        if let Some(path) = path {
+            return self.update_writer(&path, |writer| writer.prepare_start(group, max_age, barrier));
+        }
+        self.remove_old_starts();
+        for (path, _) in self.recent_starts.clone() {
+            self.update_writer(&path, |writer| writer.prepare_unnamed_start(barrier.clone()));
+        }
+    }
+
+    fn remove_old_starts(&mut self) {
+        while self
+            .recent_starts
+            .pop_front_if(|(_, time)| time.elapsed() > 2 * MAX_BACKFILL_DURATION)
+            .is_some()
+        {}
+    }
+
     /// Returns whether a request still waits because the track is from a source that is not selected.
     fn serve_waiting_request(&mut self, path: &Path) -> bool {
         let Some((epoch, source)) = self.get_track(path).get_acceptable_epoch() else { return false };
         let (binding, fetch_sender) = (self.bind_track(path, epoch, source), self.fetch_sender.clone());
         if binding == Binding::Serve {
+            self.remove_old_starts();
+            self.recent_starts.push_back((path.clone(), Instant::now()));
             let starts = self.starts.clone();
             self.get_track(path).accept_request(fetch_sender, starts);
         }

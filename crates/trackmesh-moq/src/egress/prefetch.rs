@@ -2,19 +2,18 @@
 //!
 //! A viewer that comes from another gateway may have stopped before the group at which the first viewer started the
 //! track. Its subscription waits for these groups. The gateway sees the start of a moq-lite subscription only, so it also
-//! fetches them in advance if no viewer can get them without asking.
+//! fetches them when a viewer of another version arrives, if no viewer can get them without asking.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use moq_net::{Timescale, Timestamp, group, track};
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 use trackmesh::{Epoch, Frame};
 
 use super::backfill::{Backfill, MAX_BACKFILL_DURATION};
 use super::fetch::{decode_groups, write_frames};
-use super::starts::{DeclaredStart, TrackStarts};
+use super::starts::{DeclaredStart, StartBarrier, TrackStarts};
 use crate::message::{Message, parse_timestamp};
 
 /// A player begins with the lowest group that it has, so earlier groups follow the first one by at least this long.
@@ -33,8 +32,10 @@ pub(super) struct Prefetch {
     /// The groups that are to be written next. The track has had those from its end on.
     pending_groups: Range<u64>,
     /// Dropping one lets its subscription begin.
-    subscriptions: Vec<oneshot::Sender<()>>,
+    subscriptions: Vec<StartBarrier>,
     declared_start: Option<DeclaredStart>,
+    /// Whether the recent groups would harm no viewer, but none needs them yet.
+    is_optional: bool,
 }
 
 impl Prefetch {
@@ -58,12 +59,17 @@ impl Prefetch {
             pending_groups: sequence..sequence,
             subscriptions: Vec::new(),
             declared_start: None,
+            is_optional: false,
         })?;
         prefetch.backfill.frames.push(frame.clone());
         // A moq-transport or moq-lite 02 viewer that has joined the empty track has neither a start nor a max age.
         if let Some((subscription, info)) = subscription.zip(info)
             && (subscription.start.is_some() || subscription.max_age < info.max_age)
         {
+            prefetch.is_optional = subscription.start.is_none() && !starts.expects_unnamed_start();
+            if prefetch.is_optional {
+                return Some(prefetch);
+            }
             // A client abandons its open group if the track starts above it. That is right if the backfill has missed the group.
             if subscription.start.is_none_or(|start| start.group >= sequence) {
                 let start = sequence.saturating_sub(DECLARED_GROUP_COUNT);
@@ -81,15 +87,17 @@ impl Prefetch {
     }
 
     /// Keeps `subscription` until the track has the groups from `sequence` that are younger than `max_age`.
-    pub(super) fn hold_subscription(
-        &mut self,
-        sequence: u64,
-        max_age: Duration,
-        subscription: oneshot::Sender<()>,
-    ) {
+    pub(super) fn hold_subscription(&mut self, sequence: u64, max_age: Duration, subscription: StartBarrier) {
         if sequence < self.pending_groups.end {
             self.extend_target(sequence, max_age);
             self.subscriptions.push(subscription);
+        }
+    }
+
+    /// Keeps `session` until the track has the recent groups, unless they are never fetched in advance.
+    pub(super) fn hold_session(&mut self, session: StartBarrier) {
+        if self.is_optional {
+            self.hold_subscription(0, MAX_BACKFILL_DURATION, session);
         }
     }
 
@@ -177,9 +185,13 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn does_not_start_for_a_viewer_without_a_start_and_a_max_age() {
-        assert!(!start_prefetch(None, Duration::MAX).0.unwrap().is_pending());
-        assert!(start_prefetch(None, Duration::from_secs(1)).0.unwrap().is_pending());
+    async fn starts_in_advance_only_for_a_session_that_names_no_start() {
+        for (max_age, is_fetched) in [(Duration::MAX, false), (Duration::from_secs(1), true)] {
+            let mut prefetch = start_prefetch(None, max_age).0.unwrap();
+            assert!(!prefetch.is_pending());
+            prefetch.hold_session(tokio::sync::oneshot::channel().0.into());
+            assert_eq!(prefetch.is_pending(), is_fetched, "max age {max_age:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use moq_net::{Error, Timescale, Timestamp, group, track};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 use trackmesh::{Epoch, FetchError, Frame};
@@ -16,7 +16,7 @@ use super::fetch::{Fetcher, FetcherRequest, GroupNumbers};
 use super::group_log::GroupLog;
 use super::overlap::{GroupAction, INCOMPLETE_GROUP_ERROR, Overlap};
 use super::prefetch::Prefetch;
-use super::starts::{NEWEST_GROUP, TrackStarts};
+use super::starts::{NEWEST_GROUP, StartBarrier, TrackStarts};
 use super::tail::MAX_TAIL_DURATION;
 use crate::message::{Message, parse_timestamp};
 use crate::names::is_catalog;
@@ -171,12 +171,7 @@ impl TrackWriter {
     }
 
     /// Fetches the groups from `sequence` for a subscription that is about to begin. It does when `subscription` is dropped.
-    pub(super) fn prepare_start(
-        &mut self,
-        sequence: u64,
-        max_age: Duration,
-        subscription: oneshot::Sender<()>,
-    ) {
+    pub(super) fn prepare_start(&mut self, sequence: u64, max_age: Duration, subscription: StartBarrier) {
         match (&mut self.prefetch, &mut self.backfill) {
             // Mesh group 0 holds several MoQ groups, and the MoQ library can skip only those that it has.
             (None, backfill) if sequence == NEWEST_GROUP => {
@@ -191,6 +186,11 @@ impl TrackWriter {
             (None, Some(backfill)) if self.needs_prefetch => backfill.extend_target(sequence, max_age),
             _ => {}
         }
+    }
+
+    /// Fetches the recent groups for a session that is about to begin. It does when `session` is dropped.
+    pub(super) fn prepare_unnamed_start(&mut self, session: StartBarrier) {
+        self.prefetch.iter_mut().for_each(|prefetch| prefetch.hold_session(session.clone()));
     }
 
     /// Writes the frames of a complete backfill or prefetch, or calls `request_groups` if it needs more. That returns a `fetch_id`.

@@ -12,8 +12,8 @@ use tokio::time::{sleep, timeout};
 
 use super::retractions::Retractions;
 use super::send_order::CONTROL_PRIORITY;
-use super::shared_listing::{Change, Entry, SharedListings, Snapshot};
 use super::wire::Draft;
+use crate::listings::{Change, Entry, Listings, Snapshot};
 
 /// No client has a broadcast below it, so the answer is short.
 const ROUND_TRIP_PREFIX: &str = "trackmesh-probe";
@@ -28,7 +28,7 @@ pub(super) struct AnnouncementViewer<S> {
     pub draft: Draft,
     /// Has the broadcasts that the viewer may get.
     pub origin: origin::Consumer,
-    pub listings: SharedListings,
+    pub listings: Listings,
     pub retractions: Retractions,
 }
 
@@ -63,7 +63,19 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S>
         };
         let listing = self.viewer.listings.open_listing(&origin);
         let mut changes = listing.watch_changes();
-        let Snapshot { messages, serials, mut change_index } = listing.get_snapshot(draft);
+        let Snapshot { messages, serials, mut change_index } =
+            listing.get_snapshot(draft.get_number(), |entries| {
+                let mut messages =
+                    draft.encode_header(origin.hop(), entries.iter().map(|entry| &entry.suffix));
+                for entry in entries.iter().filter(|_| !draft.has_initial_list()) {
+                    messages.extend(draft.encode_announcement(
+                        &entry.suffix,
+                        None,
+                        [entry.first_hop, origin.hop()],
+                    ));
+                }
+                messages
+            });
         (self.next_id, self.initial_serials) = (serials.len() as u64, serials);
         if !messages.is_empty() {
             writer.write_chunk(messages).await.ok()?;
@@ -104,7 +116,7 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S>
             self.next_id += 1;
         }
         let AnnouncementViewer { draft, origin, .. } = &*self.viewer;
-        draft.encode_announcement(&entry.suffix, previous_id, entry.cost, [entry.first_hop, origin.hop()])
+        draft.encode_announcement(&entry.suffix, previous_id, [entry.first_hop, origin.hop()])
     }
 
     /// Returns the message to send, which may be empty.

@@ -10,13 +10,9 @@ mod requests;
 mod retractions;
 mod send_order;
 mod shared_group;
-mod shared_listing;
 mod subscription;
-mod transport;
 mod wire;
 
 pub(crate) use self::feed::Feeds;
 pub(crate) use self::requests::{ViewerResources, serve_requests};
-pub(crate) use self::shared_listing::SharedListings;
-pub(crate) use self::transport::FilteredTransport;
 pub(crate) use self::wire::Draft;

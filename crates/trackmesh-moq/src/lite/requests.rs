@@ -14,14 +14,14 @@ use super::announcements::{AnnouncementStream, AnnouncementViewer};
 use super::feed::Feeds;
 use super::group_stream::{GroupSender, SessionSender};
 use super::send_order::CONTROL_PRIORITY;
-use super::shared_listing::SharedListings;
 use super::subscription::Subscription;
-use super::transport::{FilteredTransport, ReplayedStream, RequestStream};
 use super::wire::{Draft, MAX_REQUEST_BYTES, Preferences, Request};
 use crate::egress::{NEWEST_GROUP, TrackStarts};
+use crate::listings::Listings;
 use crate::load::Traffic;
 use crate::names::{build_track_path, parse_broadcast_prefix};
 use crate::refusal::REWIND_UNAVAILABLE;
+use crate::transport::{FilteredTransport, ReplayedStream, RequestStream};
 use crate::viewer_log::{TrackRecord, ViewerLog};
 
 /// Bounds the wait for the answer to a request, which is only recorded. The web player gives up after as long.
@@ -33,7 +33,7 @@ pub(crate) struct ViewerResources {
     pub origin: origin::Consumer,
     /// Has the tracks that the viewer gets in place of those of `origin`.
     pub replay_origin: Option<origin::Consumer>,
-    pub listings: SharedListings,
+    pub listings: Listings,
     pub starts: TrackStarts,
     /// Those of the viewer's worker.
     pub feeds: Feeds,
@@ -109,7 +109,10 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
             }
             Some((request, _)) => {
                 // Sending fails only if the session has closed.
-                drop(self.library_sender.send((writer, ReplayedStream { head: head.into(), inner: reader })));
+                drop(
+                    self.library_sender
+                        .send((writer.into(), ReplayedStream { head: head.into(), inner: reader })),
+                );
                 if let Request::Track { broadcast, name, .. } = request {
                     let record = self.record_request(&broadcast, &name);
                     Box::pin(self.record_answer(&broadcast, &name, &record)).await;

@@ -6,6 +6,8 @@ use bytes::{Buf, BufMut};
 use moq_net::track::{Position, Subscription};
 use moq_net::{Datagram, Error, Hop, Path, PathOwned, StreamError, VarInt, Version, origin};
 
+use crate::varint::{read_bytes, read_integer, read_string, write_bytes, write_integer};
+
 /// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
 pub(super) const MAX_REQUEST_BYTES: usize = 16 << 10;
 
@@ -16,7 +18,7 @@ const FETCH_STREAM: u64 = 3;
 const TRACK_STREAM: u64 = 6;
 
 /// The number of a moq-lite draft.
-#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+#[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) struct Draft(u64);
 
 /// The first message of a stream that a client has opened.
@@ -60,29 +62,6 @@ impl Preferences {
     }
 }
 
-fn read_integer(input: &mut &[u8]) -> Option<u64> {
-    VarInt::decode_quic(input).ok().map(VarInt::into_inner)
-}
-
-fn read_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = read_integer(input)?.try_into().ok()?;
-    input.split_off(..length)
-}
-
-fn read_string<'a>(input: &mut &'a [u8]) -> Option<&'a str> {
-    str::from_utf8(read_bytes(input)?).ok()
-}
-
-fn write_integer(output: &mut Vec<u8>, value: u64) {
-    // Encoding fails only if the output is full.
-    let _ = VarInt::try_from(value).unwrap_or(VarInt::MAX).encode_quic(output);
-}
-
-fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
-    write_integer(output, bytes.len() as u64);
-    output.put_slice(bytes);
-}
-
 /// Returns `message_type`, if there is one, and then `body` with its length.
 fn encode_message(message_type: Option<u64>, body: &[u8]) -> Vec<u8> {
     let mut message = Vec::new();
@@ -106,6 +85,15 @@ impl Draft {
     pub(crate) fn from_version(version: Version) -> Option<Self> {
         let number = version.code().wrapping_sub(0xff0d_ad00);
         (1..=6).contains(&number).then_some(Self(number))
+    }
+
+    pub(super) fn get_number(self) -> u64 {
+        self.0
+    }
+
+    /// Returns whether a viewer that comes from another gateway names the group at which it has stopped.
+    pub(crate) fn names_start(self) -> bool {
+        self.0 >= 3
     }
 
     /// Returns whether a subscription that names no group ignores its max age at its start.
@@ -290,7 +278,6 @@ impl Draft {
         self,
         suffix: &Path,
         previous_id: Option<u64>,
-        cost: origin::Cost,
         [first_hop, own_hop]: [Hop; 2],
     ) -> Vec<u8> {
         let (mut body, mut hops) = (Vec::new(), vec![first_hop]);
@@ -309,6 +296,7 @@ impl Draft {
         if self.0 <= 5 {
             return encode_message(None, &body);
         }
+        let cost = origin::Route::default().cost;
         write_integer(&mut body, cost.warm);
         write_integer(&mut body, cost.cold);
         encode_message(Some(if previous_id.is_some() { 2 } else { 0 }), &body)

@@ -1,6 +1,9 @@
 //! Copies one track for one viewer: it reads past groups slightly ahead, and writes each frame when it is due.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -29,6 +32,9 @@ const MAX_MISSING_GROUPS: u32 = 1000;
 const MAX_REORDER_SECONDS: f64 = 1.0;
 /// How long a sent group stays cached. Each replay has its own, so the encoder's usual 30 s would multiply.
 const MAX_GROUP_AGE: Duration = Duration::from_secs(5);
+
+/// The time between two uses of each group that is still to be replayed. The cache drops one that is unused for 30 s.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct TrackReplay {
     pub context: Arc<Context>,
@@ -136,7 +142,7 @@ impl TrackReplay {
             track = %self.path,
             rewind_ms = self.rewind.as_millis() as u64,
             available_ms = (available_seconds * 1e3) as u64,
-            "rewind_unavailable: the track is younger than `rewind`, or its relay's `cache_duration` is shorter"
+            "rewind_unavailable: the track is younger than `rewind` or has ended, or its relay's `cache_duration` is shorter"
         );
         REWIND_UNAVAILABLE
     }
@@ -172,16 +178,21 @@ impl TrackReplay {
         let producer = request.accept(info.clone().with_max_age(info.max_age.min(MAX_GROUP_AGE)));
         let group_count = READ_AHEAD_SECONDS / search.group_duration.unwrap_or(READ_AHEAD_SECONDS);
         let (sender, receiver) = mpsc::channel(group_count.clamp(1.0, MAX_READ_AHEAD_GROUPS) as usize);
+        let next_sequence = AtomicU64::new(first_sequence);
         let write_groups = async {
             let copy_groups = async {
                 let (read_result, write_result) = tokio::join!(
-                    self.read_groups(first_sequence, edge.subscribe(), sender),
+                    self.read_groups(&next_sequence, newest.0, edge.subscribe(), sender),
                     self.write_groups(receiver, &edge, &producer)
                 );
                 write_result.and(read_result)
             };
             // A denial or a switch ends the replay at once, and not after its delay.
-            tokio::select! { error = follower => Err(error), result = copy_groups => result }
+            tokio::select! {
+                error = follower => Err(error),
+                result = copy_groups => result,
+                never = self.retain_groups(&next_sequence, newest.0, &edge) => match never {},
+            }
         };
         run_track(&producer, write_groups).await
     }
@@ -195,22 +206,50 @@ impl TrackReplay {
         search
     }
 
-    /// A group that the mesh lacks is skipped, which is how MoQ shows a gap.
+    /// Keeps the groups from `first_live_sequence` in the cache until they are read. The mesh answers no fetch once the
+    /// broadcast has ended.
+    async fn retain_groups(
+        &self,
+        next_sequence: &AtomicU64,
+        first_live_sequence: u64,
+        edge: &watch::Sender<LiveEdge>,
+    ) -> Infallible {
+        if self.rewind < REFRESH_INTERVAL {
+            return std::future::pending().await;
+        }
+        loop {
+            sleep(REFRESH_INTERVAL).await;
+            let sequences =
+                first_live_sequence.max(next_sequence.load(Relaxed))..=edge.borrow().newest_sequence;
+            // A cached group is returned by the first poll.
+            let misses = sequences.filter(|sequence| {
+                self.live.fetch_group(*sequence, None).now_or_never().is_none_or(|result| result.is_err())
+            });
+            misses.take(MAX_MISSING_GROUPS as usize).for_each(drop);
+        }
+    }
+
+    /// A group that the mesh lacks is skipped, which is how MoQ shows a gap. After the broadcast's end that is an error:
+    /// at once for the groups before `first_live_sequence`, which are then all lost, and otherwise after the last group.
     async fn read_groups(
         &self,
-        first_sequence: u64,
+        next_sequence: &AtomicU64,
+        first_live_sequence: u64,
         mut edge: watch::Receiver<LiveEdge>,
         sender: mpsc::Sender<Batch>,
     ) -> moq_net::Result<()> {
-        let mut missing_count = 0;
-        for sequence in first_sequence.. {
+        let (mut missing_count, mut is_incomplete) = (0, false);
+        loop {
+            let sequence = next_sequence.fetch_add(1, Relaxed);
             let has_begun = edge.wait_for(|edge| edge.newest_sequence >= sequence || edge.is_finished).await;
             if !has_begun.is_ok_and(|edge| edge.newest_sequence >= sequence) {
                 break;
             }
             let Ok(mut group) = self.live.fetch_group(sequence, None).await else {
                 missing_count += 1;
-                if missing_count > MAX_MISSING_GROUPS {
+                let is_finished = edge.borrow().is_finished;
+                is_incomplete |= is_finished;
+                if missing_count > MAX_MISSING_GROUPS || is_finished && sequence < first_live_sequence {
                     return Err(self.refuse_rewind(0.0));
                 }
                 continue;
@@ -225,7 +264,7 @@ impl TrackReplay {
                 }
             }
         }
-        Ok(())
+        if is_incomplete { Err(self.refuse_rewind(0.0)) } else { Ok(()) }
     }
 
     async fn write_groups(

@@ -1,6 +1,10 @@
 //! The tracks that a gateway receives before a viewer requests them.
 
-use super::clients::{Gateway, VIDEO_TRACK, expect_group};
+use std::time::Duration;
+
+use moq_tokio::moq_net::track::Subscription;
+
+use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, expect_group};
 use crate::harness::{Relay, wait_until};
 
 /// Waits until the interest set of the gateway `egress` is `expected`.
@@ -54,4 +58,35 @@ async fn prefetches_siblings_until_the_last_viewer_leaves() {
     expect_group(&mut sibling_track, 0, "key").await;
     drop((track, sibling_track));
     wait_for_interest(&relay, &[]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn fetches_the_groups_before_a_flip_only_once_a_moq_transport_viewer_arrives() {
+    const FRAME_BYTES: usize = 40_000;
+    let relay = Relay::start("r0", &[]);
+    let (ingest, egress) = (Gateway::start(&relay, &[]), Gateway::start(&relay, &["--name=egress"]));
+    let (encoder, local_viewer, payload) =
+        (ingest.connect_client(), ingest.connect_client(), "x".repeat(FRAME_BYTES));
+    let camera = encoder.publish_camera("cam");
+    let mut local_track = None;
+    // The groups of a track's first 2 s share a mesh group.
+    for sequence in 0..15 {
+        camera.start_group(sequence, &payload).finish().unwrap();
+        if local_track.is_none() {
+            local_track = Some(local_viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap());
+        }
+        expect_group(local_track.as_mut().unwrap(), sequence, &payload).await;
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+    let viewer = egress.connect_client();
+    viewer.wait_for_announcement("cam").await;
+    let request = viewer.viewed.routed_broadcast("cam").await.unwrap().track(VIDEO_TRACK).unwrap();
+    let mut track =
+        request.subscribe(Subscription::default().with_max_age(Duration::from_secs(2))).await.unwrap();
+
+    expect_group(&mut track, 14, &payload).await;
+
+    assert!(tokio::time::timeout(Duration::from_millis(500), track.recv_group()).await.is_err());
+    let _other_viewer = egress.connect_with_version("http", "/", "moq-transport-22");
+    assert!(await_with_timeout("an earlier group", track.recv_group()).await.unwrap().unwrap().sequence < 14);
 }

@@ -15,6 +15,7 @@ mod flips;
 mod ingest;
 mod isolation;
 mod lifts;
+mod live_edge;
 mod media;
 mod migration;
 mod open_bugs;

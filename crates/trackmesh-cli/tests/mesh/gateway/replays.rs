@@ -5,16 +5,18 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use moq_tokio::moq_net::{Timestamp, group, track};
+use moq_tokio::moq_net::{self, Timestamp, group, track};
 use tokio::task::JoinSet;
 
 use super::clients::{Camera, Gateway, VIDEO_TIMESCALE, VIDEO_TRACK, await_with_timeout, read_frame};
-use crate::harness::{JsonPublisher, Relay};
+use crate::harness::{ConfigDirectory, JsonPublisher, Relay};
 
 const GROUP_DURATION: Duration = Duration::from_millis(100);
+/// A gateway fetches groups of this size one at a time.
+const PADDING_BYTES: usize = 40_000;
 const REWIND: Duration = Duration::from_secs(2);
 
-/// Writes group `n`, whose one frame is `n`, at `n` times [`GROUP_DURATION`] after `start_time`.
+/// Writes group `n`, whose first frame is `n`, at `n` times [`GROUP_DURATION`] after `start_time`.
 /// It ends the broadcast after `group_count` groups.
 async fn write_groups(camera: Camera, start_time: Instant, group_count: &AtomicU64) {
     for sequence in (0..).take_while(|sequence| *sequence < group_count.load(Relaxed)) {
@@ -23,7 +25,9 @@ async fn write_groups(camera: Camera, start_time: Instant, group_count: &AtomicU
         let timestamp =
             Timestamp::from_scale(time.as_millis() as u64 * VIDEO_TIMESCALE / 1000, VIDEO_TIMESCALE);
         let mut group = camera.video.create_group(group::Info { sequence }).unwrap();
-        group.write_frame(timestamp.unwrap(), sequence.to_string()).unwrap();
+        let timestamp = timestamp.unwrap();
+        group.write_frame(timestamp, sequence.to_string()).unwrap();
+        group.write_frame(timestamp, vec![0; PADDING_BYTES]).unwrap();
         group.finish().unwrap();
     }
     camera.video.finish().unwrap();
@@ -123,4 +127,41 @@ async fn continues_to_the_end_of_a_broadcast_that_has_finished() {
         (first_sequence + 1..end_sequence).all(|sequence| sequences.contains(&sequence)),
         "{sequences:?}, end {end_sequence}"
     );
+}
+
+/// Ends the broadcast once a replay that is `rewind` behind has run for `play_duration`. Returns whether that has had
+/// every group, and how it has ended.
+async fn replay_until_the_end(rewind: Duration, play_duration: Duration) -> (bool, moq_net::Result<()>) {
+    let directory = ConfigDirectory::create("timers.cache_duration = '2m'");
+    let relay = directory.start_relay("r0");
+    let group_count = Arc::new(AtomicU64::new(u64::MAX));
+    let ([_ingest, egress], _task, start_time) = start_camera(&relay, group_count.clone()).await;
+    tokio::time::sleep_until((start_time + rewind + REWIND).into()).await;
+    let viewer = egress.connect_url("http", &format!("/?rewind={}s", rewind.as_secs()));
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let first_sequence = read_sequence(&mut track).await;
+    let end_sequence =
+        ((start_time.elapsed() + play_duration).as_millis() / GROUP_DURATION.as_millis()) as u64 + 3;
+    group_count.store(end_sequence, Relaxed);
+    let mut sequences = Vec::new();
+    let end = loop {
+        match await_with_timeout("a group", track.recv_group()).await {
+            Ok(Some(group)) => sequences.push(group.sequence),
+            result => break result.map(drop),
+        }
+    };
+    ((first_sequence + 1..end_sequence).all(|sequence| sequences.contains(&sequence)), end)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn fails_if_the_broadcast_ends_before_the_past_is_fetched() {
+    let (is_complete, end) = replay_until_the_end(Duration::from_secs(8), Duration::ZERO).await;
+    assert!(is_complete || format!("{end:?}").contains("App(12)"), "{end:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "takes 140 s, because the cache keeps an unused group for 30 s"]
+async fn continues_to_the_end_from_further_behind_than_the_cache_expiry() {
+    let (is_complete, end) = replay_until_the_end(Duration::from_secs(45), Duration::from_secs(45)).await;
+    assert!(is_complete && end.is_ok(), "complete: {is_complete}, {end:?}");
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use moq_tokio::moq_net::{Timestamp, track};
 
-use super::clients::{Gateway, await_with_timeout, expect_group, read_frame};
+use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, build_config, expect_group, read_frame};
 use crate::harness::{Relay, wait_until};
 
 /// Exceeds what the sockets and the flow control of a WebSocket session hold.
@@ -58,6 +58,34 @@ async fn slow_viewer_skips_a_group_that_exceeds_its_max_age() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn slow_viewer_gets_a_group_within_the_max_age_of_its_update() {
     assert!(receives_delayed_group(Duration::from_secs(60)).await.1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn slow_moq_transport_viewer_skips_a_group_after_the_delivery_timeout() {
+    let relay = Relay::start("r0", &[]);
+    let mut gateway = Gateway::start(&relay, &[]);
+    let encoder = gateway.connect_client();
+    let camera = encoder.publish_camera("cam");
+    let mut group = camera.start_group(0, "key-0");
+    let (link, mut viewers) = (tokio::sync::watch::Sender::new(true), Vec::new());
+    for version in ["moq-transport-14", "moq-transport-22"] {
+        let viewer =
+            gateway.connect_with_links(build_config(version), link.subscribe(), link.subscribe()).await;
+        let mut video = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+        viewers.push((expect_group(&mut video, 0, "key-0").await, video, viewer));
+    }
+
+    link.send_replace(false);
+    group.write_frame(Timestamp::ZERO, vec![0; LARGE_FRAME_BYTES]).unwrap();
+    group.finish().unwrap();
+    let _next_group = camera.start_group(1, "key-1");
+    gateway.wait_for_metric("gateway_skipped_groups_total", 2);
+    link.send_replace(true);
+
+    for (first_group, video, _) in &mut viewers {
+        expect_group(video, 1, "key-1").await;
+        assert!(!matches!(read_frame(first_group).await, Ok(Some(_))));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

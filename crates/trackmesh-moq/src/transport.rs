@@ -1,4 +1,5 @@
-//! The transport that the MoQ library gets: the client's own, except that its requests can pass through the gateway first.
+//! The transport that the MoQ library gets: the client's own, except that a moq-lite viewer's requests pass through the
+//! gateway first, and a moq-transport viewer's groups expire.
 
 use std::sync::{Arc, OnceLock};
 
@@ -6,20 +7,24 @@ use bytes::Bytes;
 use moq_net::web_transport_trait::{RecvStream, Session, Stats};
 use tokio::sync::{Mutex, mpsc};
 
-pub(super) type RequestStream<S> = (<S as Session>::SendStream, ReplayedStream<<S as Session>::RecvStream>);
+use crate::group_expiry::{ExpiringStream, GroupExpiry};
+
+pub(crate) type RequestStream<S> =
+    (ExpiringStream<<S as Session>::SendStream>, ReplayedStream<<S as Session>::RecvStream>);
 
 #[derive(Clone)]
 pub(crate) struct FilteredTransport<S: Session> {
     /// The MoQ library clones its transport for each group, and a clone of `S` copies the client's HTTP request.
-    pub(super) inner: Arc<S>,
+    pub(crate) inner: Arc<S>,
     /// The source of the bidirectional streams that the MoQ library accepts.
     requests: Arc<OnceLock<Mutex<mpsc::UnboundedReceiver<RequestStream<S>>>>>,
+    expiry: Arc<OnceLock<Arc<GroupExpiry>>>,
 }
 
 /// A stream of which `head` has been read already.
 pub(crate) struct ReplayedStream<R> {
-    pub(super) head: Bytes,
-    pub(super) inner: R,
+    pub(crate) head: Bytes,
+    pub(crate) inner: R,
 }
 
 impl<R> From<R> for ReplayedStream<R> {
@@ -30,11 +35,15 @@ impl<R> From<R> for ReplayedStream<R> {
 
 impl<S: Session> FilteredTransport<S> {
     pub(crate) fn new(inner: S) -> Self {
-        Self { inner: inner.into(), requests: Arc::default() }
+        Self { inner: inner.into(), requests: Arc::default(), expiry: Arc::default() }
+    }
+
+    pub(crate) fn expire_groups(&self, expiry: GroupExpiry) {
+        self.expiry.get_or_init(|| expiry.into());
     }
 
     /// Makes the MoQ library accept only the bidirectional streams that are sent to the result.
-    pub(super) fn divert_requests(&self) -> mpsc::UnboundedSender<RequestStream<S>> {
+    pub(crate) fn divert_requests(&self) -> mpsc::UnboundedSender<RequestStream<S>> {
         let (sender, receiver) = mpsc::unbounded_channel();
         self.requests.get_or_init(|| receiver.into());
         sender
@@ -42,7 +51,7 @@ impl<S: Session> FilteredTransport<S> {
 }
 
 impl<S: Session> Session for FilteredTransport<S> {
-    type SendStream = S::SendStream;
+    type SendStream = ExpiringStream<S::SendStream>;
     type RecvStream = ReplayedStream<S::RecvStream>;
     type Error = S::Error;
 
@@ -52,7 +61,7 @@ impl<S: Session> Session for FilteredTransport<S> {
         {
             return Ok(stream);
         }
-        self.inner.accept_bi().await.map(|(writer, reader)| (writer, reader.into()))
+        self.inner.accept_bi().await.map(|(writer, reader)| (writer.into(), reader.into()))
     }
 
     async fn accept_uni(&self) -> Result<Self::RecvStream, S::Error> {
@@ -60,11 +69,11 @@ impl<S: Session> Session for FilteredTransport<S> {
     }
 
     async fn open_bi(&self) -> Result<RequestStream<S>, S::Error> {
-        self.inner.open_bi().await.map(|(writer, reader)| (writer, reader.into()))
+        self.inner.open_bi().await.map(|(writer, reader)| (writer.into(), reader.into()))
     }
 
-    async fn open_uni(&self) -> Result<S::SendStream, S::Error> {
-        self.inner.open_uni().await
+    async fn open_uni(&self) -> Result<Self::SendStream, S::Error> {
+        Ok(ExpiringStream::new(self.inner.open_uni().await?, self.expiry.get().cloned()))
     }
 
     fn send_datagram(&self, payload: Bytes) -> Result<(), S::Error> {

@@ -4,33 +4,65 @@
 //! not poll a track's groups while it writes the end of the track, so the two would wait for each other.
 
 use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 use bytes::Bytes;
+use hyper_tungstenite::HyperWebsocketStream;
 use moq_net::web_transport_trait::{self as transport, Stats};
+use moq_tokio::quic::DEFAULT_MAX_STREAMS;
 use qmux::{Error, RecvStream};
 use tokio::sync::oneshot;
 
-#[derive(Clone)]
-pub(crate) struct Session(pub qmux::Session);
+use super::socket::FilteredSocket;
 
-pub(crate) enum SendStream {
+#[derive(Clone)]
+pub(crate) struct Session {
+    inner: qmux::Session,
+    queued_end_count: Arc<AtomicUsize>,
+}
+
+pub(crate) struct SendStream {
+    state: State,
+    queued_end_count: Arc<AtomicUsize>,
+}
+
+enum State {
     Idle(Box<qmux::SendStream>),
     /// A task has the stream, and resets it with the code that is sent here. A cancelled write stays in this state.
     Writing(Option<oneshot::Sender<u32>>),
 }
 
-impl From<qmux::SendStream> for SendStream {
-    fn from(stream: qmux::SendStream) -> Self {
-        Self::Idle(stream.into())
+/// `protocol` is the WebSocket's subprotocol.
+pub(crate) fn accept_websocket(websocket: HyperWebsocketStream, protocol: &str, is_browser: bool) -> Session {
+    let (mut config, queued_end_count) = (qmux::Config::default(), Arc::<AtomicUsize>::default());
+    (config.max_streams_bidi, config.max_streams_uni) = (DEFAULT_MAX_STREAMS, DEFAULT_MAX_STREAMS);
+    let inner = qmux::ws::Upgraded::new(FilteredSocket::new(
+        websocket,
+        protocol,
+        is_browser,
+        queued_end_count.clone(),
+    ))
+    .with_keep_alive(qmux::ws::KeepAlive::default())
+    .with_session_config(config)
+    .with_alpn(protocol)
+    .accept();
+    Session { inner, queued_end_count }
+}
+
+impl Session {
+    fn wrap_stream(&self, stream: qmux::SendStream) -> SendStream {
+        SendStream { state: State::Idle(stream.into()), queued_end_count: self.queued_end_count.clone() }
     }
 }
 
 impl SendStream {
     fn get_stream(&mut self) -> Result<&mut qmux::SendStream, Error> {
-        match self {
-            Self::Idle(stream) => Ok(stream),
-            Self::Writing(_) => Err(Error::StreamClosed),
+        match &mut self.state {
+            State::Idle(stream) => Ok(stream),
+            State::Writing(_) => Err(Error::StreamClosed),
         }
     }
 }
@@ -44,7 +76,8 @@ impl transport::SendStream for SendStream {
 
     async fn write_chunk(&mut self, chunk: Bytes) -> Result<(), Error> {
         let (reset_sender, reset_receiver) = oneshot::channel();
-        let Self::Idle(mut stream) = std::mem::replace(self, Self::Writing(Some(reset_sender))) else {
+        let State::Idle(mut stream) = std::mem::replace(&mut self.state, State::Writing(Some(reset_sender)))
+        else {
             return Err(Error::StreamClosed);
         };
         let mut write = Box::pin(async move {
@@ -61,25 +94,25 @@ impl transport::SendStream for SendStream {
             Poll::Ready(result) => result,
             Poll::Pending => tokio::spawn(write).await.or(Err(Error::Closed))?,
         };
-        *self = Self::Idle(result?);
+        self.state = State::Idle(result?);
         Ok(())
     }
 
     fn set_priority(&mut self, order: u8) {
-        if let Self::Idle(stream) = self {
+        if let State::Idle(stream) = &mut self.state {
             stream.set_priority(order);
         }
     }
 
     fn finish(&mut self) -> Result<(), Error> {
-        self.get_stream()?.finish()
+        self.get_stream()?.finish().map(|()| _ = self.queued_end_count.fetch_add(1, Relaxed))
     }
 
     fn reset(&mut self, code: u32) {
-        match self {
-            Self::Idle(stream) => stream.reset(code),
+        match &mut self.state {
+            State::Idle(stream) => stream.reset(code),
             // Sending fails only if the task has ended. Dropping its output has then reset the stream.
-            Self::Writing(reset_sender) => drop(reset_sender.take().map(|sender| sender.send(code))),
+            State::Writing(reset_sender) => drop(reset_sender.take().map(|sender| sender.send(code))),
         }
     }
 
@@ -94,46 +127,46 @@ impl transport::Session for Session {
     type Error = Error;
 
     async fn accept_uni(&self) -> Result<RecvStream, Error> {
-        self.0.accept_uni().await
+        self.inner.accept_uni().await
     }
 
     async fn accept_bi(&self) -> Result<(SendStream, RecvStream), Error> {
-        self.0.accept_bi().await.map(|(sender, receiver)| (sender.into(), receiver))
+        self.inner.accept_bi().await.map(|(sender, receiver)| (self.wrap_stream(sender), receiver))
     }
 
     async fn open_bi(&self) -> Result<(SendStream, RecvStream), Error> {
-        self.0.open_bi().await.map(|(sender, receiver)| (sender.into(), receiver))
+        self.inner.open_bi().await.map(|(sender, receiver)| (self.wrap_stream(sender), receiver))
     }
 
     async fn open_uni(&self) -> Result<SendStream, Error> {
-        self.0.open_uni().await.map(SendStream::from)
+        self.inner.open_uni().await.map(|stream| self.wrap_stream(stream))
     }
 
     fn send_datagram(&self, payload: Bytes) -> Result<(), Error> {
-        self.0.send_datagram(payload)
+        self.inner.send_datagram(payload)
     }
 
     async fn recv_datagram(&self) -> Result<Bytes, Error> {
-        self.0.recv_datagram().await
+        self.inner.recv_datagram().await
     }
 
     fn max_datagram_size(&self) -> usize {
-        self.0.max_datagram_size()
+        self.inner.max_datagram_size()
     }
 
     fn protocol(&self) -> Option<&str> {
-        self.0.protocol()
+        self.inner.protocol()
     }
 
     fn close(&self, code: u32, reason: &str) {
-        self.0.close(code, reason);
+        self.inner.close(code, reason);
     }
 
     async fn closed(&self) -> Error {
-        self.0.closed().await
+        self.inner.closed().await
     }
 
     fn stats(&self) -> impl Stats {
-        self.0.stats()
+        self.inner.stats()
     }
 }
