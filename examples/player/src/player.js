@@ -149,10 +149,12 @@ export class Player {
   }
 
   #handleEnd(error) {
+    const hasPlayed = Number.isFinite(this.main?.video.timestamp);
     this.#closeMain();
     this.#retryTime = performance.now() + MIN_RETRY_MS;
     if (error?.code !== REWIND_UNAVAILABLE) return;
-    const message = `The replay does not reach back ${Math.round(this.rewindMs / 1000)} s, so this is live.`;
+    const seconds = Math.round(this.rewindMs / 1000);
+    const message = hasPlayed ? "The rest of the replay is no longer available." : `The replay does not reach back ${seconds} s, so this is live.`;
     this.seek(0);
     this.message = message;
   }

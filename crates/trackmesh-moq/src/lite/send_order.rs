@@ -123,10 +123,8 @@ mod tests {
 
     fn assert_ordered(order: &SendOrder<Stream>) {
         let priorities = Vec::from_iter(order.0.iter().map(|entry| entry.stream.0.get().0));
-        let distinct_priorities =
-            &priorities[priorities.len().saturating_sub(usize::from(MAX_PRIORITY) + 1)..];
         assert!(order.0.is_sorted_by_key(|entry| entry.rank) && priorities.is_sorted(), "{priorities:?}");
-        assert!(distinct_priorities.is_sorted_by(|lower, higher| lower < higher), "{priorities:?}");
+        assert!(priorities.is_sorted_by(|lower, higher| lower < higher || *higher == 0), "{priorities:?}");
         assert!(priorities.last() <= Some(&MAX_PRIORITY));
     }
 

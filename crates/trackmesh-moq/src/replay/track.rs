@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use moq_net::{Error, frame, group, track};
@@ -35,6 +35,8 @@ const MAX_GROUP_AGE: Duration = Duration::from_secs(5);
 
 /// The time between two uses of each group that is still to be replayed. The cache drops one that is unused for 30 s.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+/// Bounds the time from the end of a track in the mesh until its viewers see that.
+const MAX_END_DELAY: Duration = Duration::from_secs(15);
 
 pub(super) struct TrackReplay {
     pub context: Arc<Context>,
@@ -238,7 +240,7 @@ impl TrackReplay {
         mut edge: watch::Receiver<LiveEdge>,
         sender: mpsc::Sender<Batch>,
     ) -> moq_net::Result<()> {
-        let (mut missing_count, mut is_incomplete) = (0, false);
+        let (mut missing_count, mut miss_time) = (0, None);
         loop {
             let sequence = next_sequence.fetch_add(1, Relaxed);
             let has_begun = edge.wait_for(|edge| edge.newest_sequence >= sequence || edge.is_finished).await;
@@ -248,7 +250,7 @@ impl TrackReplay {
             let Ok(mut group) = self.live.fetch_group(sequence, None).await else {
                 missing_count += 1;
                 let is_finished = edge.borrow().is_finished;
-                is_incomplete |= is_finished;
+                miss_time = Some(Instant::now());
                 if missing_count > MAX_MISSING_GROUPS || is_finished && sequence < first_live_sequence {
                     return Err(self.refuse_rewind(0.0));
                 }
@@ -264,6 +266,7 @@ impl TrackReplay {
                 }
             }
         }
+        let is_incomplete = miss_time.is_some_and(|time| time.elapsed() < self.rewind + MAX_END_DELAY);
         if is_incomplete { Err(self.refuse_rewind(0.0)) } else { Ok(()) }
     }
 

@@ -18,7 +18,7 @@ const REWIND: Duration = Duration::from_secs(2);
 
 /// Writes group `n`, whose first frame is `n`, at `n` times [`GROUP_DURATION`] after `start_time`.
 /// It ends the broadcast after `group_count` groups.
-async fn write_groups(camera: Camera, start_time: Instant, group_count: &AtomicU64) {
+async fn write_groups(camera: Camera, start_time: Instant, group_count: &AtomicU64, padding_bytes: usize) {
     for sequence in (0..).take_while(|sequence| *sequence < group_count.load(Relaxed)) {
         let time = GROUP_DURATION * sequence as u32;
         tokio::time::sleep_until((start_time + time).into()).await;
@@ -27,7 +27,7 @@ async fn write_groups(camera: Camera, start_time: Instant, group_count: &AtomicU
         let mut group = camera.video.create_group(group::Info { sequence }).unwrap();
         let timestamp = timestamp.unwrap();
         group.write_frame(timestamp, sequence.to_string()).unwrap();
-        group.write_frame(timestamp, vec![0; PADDING_BYTES]).unwrap();
+        group.write_frame(timestamp, vec![0; padding_bytes]).unwrap();
         group.finish().unwrap();
     }
     camera.video.finish().unwrap();
@@ -42,13 +42,17 @@ async fn read_sequence(track: &mut track::Subscriber) -> u64 {
 }
 
 /// Returns the gateways of a camera `cam` that has run for twice [`REWIND`], the task that writes it, and its start.
-async fn start_camera(relay: &Relay, group_count: Arc<AtomicU64>) -> ([Gateway; 2], JoinSet<()>, Instant) {
+async fn start_camera(
+    relay: &Relay,
+    group_count: Arc<AtomicU64>,
+    padding_bytes: usize,
+) -> ([Gateway; 2], JoinSet<()>, Instant) {
     let (ingest, egress) = (Gateway::start(relay, &[]), Gateway::start(relay, &[]));
     let (encoder, local_viewer) = (ingest.connect_client(), ingest.connect_client());
     let (camera, start_time) = (encoder.publish_camera("cam"), Instant::now());
     let task = JoinSet::from_iter([async move {
         let _encoder = encoder;
-        write_groups(camera, start_time, &group_count).await;
+        write_groups(camera, start_time, &group_count, padding_bytes).await;
         std::future::pending().await
     }]);
     let mut track = local_viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
@@ -60,7 +64,7 @@ async fn start_camera(relay: &Relay, group_count: Arc<AtomicU64>) -> ([Gateway; 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn sends_past_groups_without_a_gap_and_never_before_their_time() {
     let relay = Relay::start("r0", &[]);
-    let ([_ingest, egress], _task, start_time) = start_camera(&relay, Arc::new(u64::MAX.into())).await;
+    let ([_ingest, egress], _task, start_time) = start_camera(&relay, Arc::new(u64::MAX.into()), 0).await;
 
     let versions = [("http", "moq-lite-05"), ("ws", "moq-lite-06"), ("http", "moq-transport-22")];
     let viewers = versions
@@ -88,7 +92,7 @@ async fn sends_past_groups_without_a_gap_and_never_before_their_time() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn refuses_a_track_beyond_the_cache_or_without_timestamps_and_keeps_the_session() {
     let relay = Relay::start("r0", &[]);
-    let ([_ingest, egress], _task, _) = start_camera(&relay, Arc::new(u64::MAX.into())).await;
+    let ([_ingest, egress], _task, _) = start_camera(&relay, Arc::new(u64::MAX.into()), 0).await;
     let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
     let frame =
         r#"{"type":"frame","track":"/native/video","group_start":true,"continuous":true,"payload":"a2V5"}"#;
@@ -111,7 +115,7 @@ async fn refuses_a_track_beyond_the_cache_or_without_timestamps_and_keeps_the_se
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn continues_to_the_end_of_a_broadcast_that_has_finished() {
     let (relay, group_count) = (Relay::start("r0", &[]), Arc::new(AtomicU64::new(u64::MAX)));
-    let ([_ingest, egress], _task, start_time) = start_camera(&relay, group_count.clone()).await;
+    let ([_ingest, egress], _task, start_time) = start_camera(&relay, group_count.clone(), 0).await;
     let viewer = egress.connect_url("http", "/?rewind=3s");
     let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
     let first_sequence = read_sequence(&mut track).await;
@@ -135,7 +139,8 @@ async fn replay_until_the_end(rewind: Duration, play_duration: Duration) -> (boo
     let directory = ConfigDirectory::create("timers.cache_duration = '2m'");
     let relay = directory.start_relay("r0");
     let group_count = Arc::new(AtomicU64::new(u64::MAX));
-    let ([_ingest, egress], _task, start_time) = start_camera(&relay, group_count.clone()).await;
+    let ([_ingest, egress], _task, start_time) =
+        start_camera(&relay, group_count.clone(), PADDING_BYTES).await;
     tokio::time::sleep_until((start_time + rewind + REWIND).into()).await;
     let viewer = egress.connect_url("http", &format!("/?rewind={}s", rewind.as_secs()));
     let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
@@ -155,8 +160,11 @@ async fn replay_until_the_end(rewind: Duration, play_duration: Duration) -> (boo
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn fails_if_the_broadcast_ends_before_the_past_is_fetched() {
-    let (is_complete, end) = replay_until_the_end(Duration::from_secs(8), Duration::ZERO).await;
-    assert!(is_complete || format!("{end:?}").contains("App(12)"), "{end:?}");
+    for rewind_seconds in [3, 8] {
+        let (is_complete, end) =
+            replay_until_the_end(Duration::from_secs(rewind_seconds), Duration::ZERO).await;
+        assert!(is_complete || format!("{end:?}").contains("App(12)"), "{rewind_seconds} s: {end:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
