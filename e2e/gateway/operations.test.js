@@ -33,5 +33,5 @@ test("the gateway has each variable that the deployment file names", () => {
   const help = execFileSync(TRACKMESH, ["gateway", "--help"], { encoding: "utf8" });
   const settings = readFileSync(join(REPOSITORY, "deploy/gateway.env"), "utf8");
 
-  for (const name of settings.match(/^\w+=/gm)) assert(help.includes(`env: ${name}`), name);
+  for (const name of settings.match(/^\w+(?==)/gm)) assert.match(help, new RegExp(`env: ${name}[=\\]]`));
 });

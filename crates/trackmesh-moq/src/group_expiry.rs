@@ -5,27 +5,28 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use moq_net::Version;
 use moq_net::web_transport_trait::SendStream;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until};
 
+use crate::ietf::wire::Draft;
 use crate::load::Traffic;
 
 /// How long a group is still sent once a later one has begun. The protocol has no max age, and this is the moq crates' default.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The reset code of that name, in every draft.
 const DELIVERY_TIMEOUT_CODE: u32 = 2;
-/// Of the types of unidirectional streams that fit in one byte, those of subgroups have this bit.
-const SUBGROUP_TYPE_BIT: u64 = 0x10;
+
+/// It is set when a later group begins.
+type Deadline = SetOnce<Instant>;
 
 /// The groups of one session.
 pub(crate) struct GroupExpiry {
-    has_quic_integers: bool,
+    draft: Draft,
     traffic: Arc<Traffic>,
     /// The newest open group of each track, by alias, with its deadline.
-    newest_groups: Mutex<HashMap<u64, (u64, Weak<SetOnce<Instant>>)>>,
+    newest_groups: Mutex<HashMap<u64, (u64, Weak<Deadline>)>>,
 }
 
 /// A stream that the MoQ library writes.
@@ -37,33 +38,18 @@ pub(crate) struct ExpiringStream<W> {
 enum State {
     /// A unidirectional stream before its header.
     New(Arc<GroupExpiry>),
-    /// A later group sets the deadline.
-    Group(Arc<GroupExpiry>, Arc<SetOnce<Instant>>),
+    Group(Arc<GroupExpiry>, Arc<Deadline>),
     Other,
 }
 
 impl GroupExpiry {
-    pub(crate) fn new(version: Version, traffic: Arc<Traffic>) -> Self {
-        let has_quic_integers = version.code() & 0xff <= 16;
-        Self { has_quic_integers, traffic, newest_groups: Mutex::default() }
-    }
-
-    /// Drafts 14 to 16 give the length in the first two bits, and later ones as the number of leading ones.
-    fn read_integer(&self, input: &mut &[u8]) -> Option<u64> {
-        let first_byte = input.split_off_first()?;
-        let (prefix_bit_count, length) = match self.has_quic_integers {
-            true => (2, (1 << (first_byte >> 6)) - 1),
-            false => (first_byte.leading_ones() + 1, first_byte.leading_ones() as usize),
-        };
-        let high_bits = u64::from(*first_byte) & 0xff >> prefix_bit_count;
-        Some(input.split_off(..length)?.iter().fold(high_bits, |value, byte| value << 8 | u64::from(*byte)))
+    pub(crate) fn new(draft: Draft, traffic: Arc<Traffic>) -> Self {
+        Self { draft, traffic, newest_groups: Mutex::default() }
     }
 
     /// Returns the deadline of the stream that begins with `header`, if that is a group's.
-    fn start_group(&self, mut header: &[u8]) -> Option<Arc<SetOnce<Instant>>> {
-        self.read_integer(&mut header)
-            .filter(|stream_type| *stream_type < 0x80 && stream_type & SUBGROUP_TYPE_BIT != 0)?;
-        let (alias, sequence) = (self.read_integer(&mut header)?, self.read_integer(&mut header)?);
+    fn start_group(&self, header: &[u8]) -> Option<Arc<Deadline>> {
+        let (alias, sequence) = self.draft.decode_group_header(header)?;
         let (deadline, mut newest_groups) = (Arc::new(SetOnce::new()), self.newest_groups.lock());
         newest_groups.retain(|_, (_, deadline)| deadline.strong_count() > 0);
         let superseded = match newest_groups.get(&alias) {
@@ -97,7 +83,7 @@ impl<W: SendStream> ExpiringStream<W> {
     }
 }
 
-async fn wait_for_deadline(deadline: &SetOnce<Instant>) {
+async fn wait_for_deadline(deadline: &Deadline) {
     Box::pin(sleep_until(*deadline.wait().await)).await
 }
 
@@ -158,7 +144,8 @@ mod tests {
         for (version, header) in
             [("moq-transport-14", b"\x38\x01\x41\x2c"), ("moq-transport-22", b"\x78\x01\x81\x2c")]
         {
-            let expiry = GroupExpiry::new(version.parse().unwrap(), Arc::default());
+            let expiry =
+                GroupExpiry::new(Draft::from_version(version.parse().unwrap()).unwrap(), Arc::default());
             assert!(expiry.start_group(b"\x05\x01\x01").is_none(), "a fetch is not a group");
             let first = expiry.start_group(b"\x38\x01\x3f").unwrap();
             let other_track = expiry.start_group(b"\x38\x02\x3f").unwrap();

@@ -15,6 +15,7 @@ mod descriptors;
 mod egress;
 mod group_expiry;
 mod ids;
+mod ietf;
 mod ingest;
 mod join_meter;
 mod key_exchange;

@@ -14,6 +14,16 @@ use tokio::sync::watch;
 /// How long a change is kept for viewers that have yet to read it. It exceeds the longest break that a session survives.
 const MAX_CHANGE_AGE: Duration = Duration::from_secs(60);
 
+/// The hops of an announcement. All gateways share the last, and an earlier one only tells it from the previous announcement.
+pub(crate) type Route = Arc<[Hop]>;
+
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+pub(crate) enum Format {
+    /// Has the number of the draft.
+    Lite(u64),
+    Transport,
+}
+
 /// Its names are absolute.
 #[derive(Clone, Eq, Ord, PartialEq, PartialOrd)]
 struct Scope {
@@ -27,8 +37,7 @@ pub(crate) struct Listings(Arc<Mutex<Table>>);
 
 #[derive(Default)]
 struct Table {
-    /// The last hop of each broadcast's route. An earlier one only tells an announcement from the previous.
-    routes: BTreeMap<Box<str>, Hop>,
+    routes: BTreeMap<Box<str>, Route>,
     listings: BTreeMap<Arc<Scope>, (Weak<Listing>, Arc<SharedState>)>,
     /// The scopes of `listings`, by each of their prefixes.
     scopes: BTreeMap<Box<str>, BTreeSet<Arc<Scope>>>,
@@ -49,7 +58,7 @@ pub(crate) struct Entry {
     /// Increases with each announcement of the listing.
     pub serial: u64,
     pub suffix: PathOwned,
-    pub first_hop: Hop,
+    pub hops: Route,
 }
 
 #[derive(Clone)]
@@ -77,7 +86,7 @@ pub(crate) struct State {
     changes: VecDeque<(Instant, Change)>,
     first_change_index: u64,
     /// Those of the current entries, by format.
-    snapshots: Mutex<HashMap<u64, Snapshot>>,
+    snapshots: Mutex<HashMap<Format, Snapshot>>,
 }
 
 /// A viewer has not read a change for [`MAX_CHANGE_AGE`].
@@ -106,17 +115,18 @@ fn iter_ancestors(name: &str) -> impl Iterator<Item = &str> {
 }
 
 impl Listings {
-    /// Announces the broadcast `name`, or retracts it if `last_hop` is `None`.
-    pub(crate) fn set_route(&self, name: &str, last_hop: Option<Hop>) {
+    /// Announces the broadcast `name`, or retracts it if `route` is `None`.
+    pub(crate) fn set_route(&self, name: &str, route: Option<Route>) {
         let (name, Table { routes, listings, scopes }) = (Path::new(name), &mut *self.0.lock());
-        match last_hop {
-            Some(hop) => routes.insert(name.as_str().into(), hop),
+        match route {
+            Some(route) => routes.insert(name.as_str().into(), route),
             None => routes.remove(name.as_str()),
         };
         for scope in iter_overlapping(scopes, name.as_str()).flat_map(|(_, scopes)| scopes) {
             listings[scope].1.send_if_modified(|state| {
-                let change =
-                    scope.find_route(routes, &name).and_then(|(suffix, hop)| state.update_entry(suffix, hop));
+                let change = scope
+                    .find_route(routes, &name)
+                    .and_then(|(suffix, route)| state.update_entry(suffix, route));
                 change.map(|change| state.push_change(change)).is_some()
             });
         }
@@ -137,7 +147,7 @@ impl Listings {
             for (name, _) in iter_overlapping(routes, prefix.as_str()) {
                 scope
                     .find_route(routes, &Path::new(name))
-                    .map(|(suffix, hop)| state.update_entry(suffix, hop));
+                    .map(|(suffix, route)| state.update_entry(suffix, route));
             }
         }
         let listing = Arc::new(Listing {
@@ -151,17 +161,21 @@ impl Listings {
 }
 
 impl Scope {
-    /// Returns the suffix under which `name`, which overlaps one of the prefixes, is listed, with the hop that this has.
+    /// Returns the suffix under which `name`, which overlaps one of the prefixes, is listed, with the route that this has.
     /// An announcement covers the names below it, so the longest one above the root is listed as the empty suffix.
     /// As in the MoQ library, a segment below a prefix that begins with a dot hides a name.
-    fn find_route(&self, routes: &BTreeMap<Box<str>, Hop>, name: &Path) -> Option<(PathOwned, Option<Hop>)> {
+    fn find_route(
+        &self,
+        routes: &BTreeMap<Box<str>, Route>,
+        name: &Path,
+    ) -> Option<(PathOwned, Option<Route>)> {
         let Some(suffix) = name.strip_prefix(&self.root).filter(|suffix| !suffix.is_empty()) else {
-            let hop = iter_ancestors(self.root.as_str()).find_map(|ancestor| routes.get(ancestor));
-            return Some((PathOwned::default(), hop.copied()));
+            let route = iter_ancestors(self.root.as_str()).find_map(|ancestor| routes.get(ancestor));
+            return Some((PathOwned::default(), route.cloned()));
         };
         let mut rests = self.prefixes.iter().filter_map(|prefix| name.strip_prefix(prefix));
         let is_hidden = rests.any(|rest| rest.parts().any(|part| part.starts_with('.')));
-        (!is_hidden).then(|| (suffix.to_owned(), routes.get(name.as_str()).copied()))
+        (!is_hidden).then(|| (suffix.to_owned(), routes.get(name.as_str()).cloned()))
     }
 }
 
@@ -173,7 +187,7 @@ impl Listing {
     /// `encode_entries` is called once for all viewers with the same `format`, until the next change.
     pub(crate) fn get_snapshot(
         &self,
-        format: u64,
+        format: Format,
         encode_entries: impl FnOnce(Vec<&Entry>) -> Vec<u8>,
     ) -> Snapshot {
         let State { entries, changes, first_change_index, snapshots, .. } = &*self.state.borrow();
@@ -194,16 +208,16 @@ impl Listing {
 }
 
 impl State {
-    /// Returns `None` if the listing already has that route, or lacks the entry that `hop` retracts.
-    fn update_entry(&mut self, suffix: PathOwned, hop: Option<Hop>) -> Option<Change> {
-        let Some(first_hop) = hop else {
+    /// Returns `None` if the listing already has that route, or lacks the entry that `route` retracts.
+    fn update_entry(&mut self, suffix: PathOwned, route: Option<Route>) -> Option<Change> {
+        let Some(hops) = route else {
             return self.entries.remove(&self.serials.remove(&suffix)?).map(Change::Retraction);
         };
         let serial = *self.serials.entry(suffix.clone()).or_insert(self.next_serial);
         self.next_serial += 1;
-        let entry = Entry { serial, suffix, first_hop };
+        let entry = Entry { serial, suffix, hops };
         let previous = self.entries.insert(serial, entry.clone());
-        previous.is_none_or(|previous| previous.first_hop != first_hop).then_some(Change::Announcement(entry))
+        previous.is_none_or(|previous| previous.hops != entry.hops).then_some(Change::Announcement(entry))
     }
 
     fn push_change(&mut self, change: Change) {
@@ -267,7 +281,7 @@ mod tests {
                 let route = origin::Route::default().with_hops(vec![hop].try_into().unwrap());
                 routes.insert(name, origin.dynamic(name, route).unwrap());
             }
-            listings.set_route(name, routes.contains_key(name).then_some(hop));
+            listings.set_route(name, routes.contains_key(name).then(|| [hop].into()));
 
             for (view, old_listing) in views.iter().zip(&old_listings) {
                 let (mut cursor, mut expected) = (view.announced(), BTreeMap::new());
@@ -278,7 +292,7 @@ mod tests {
                 copy.0.lock().routes = listings.0.lock().routes.clone();
                 for listing in [old_listing, &copy.open_listing(view)] {
                     let state = listing.state.borrow();
-                    let actual = state.entries.values().map(|entry| (entry.suffix.clone(), entry.first_hop));
+                    let actual = state.entries.values().map(|entry| (entry.suffix.clone(), entry.hops[0]));
                     assert_eq!(BTreeMap::from_iter(actual), expected, "step {step}, root {}", view.root());
                 }
             }

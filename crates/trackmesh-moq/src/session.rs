@@ -17,6 +17,7 @@ use trackmesh_service::{log_limited, redact_tokens};
 use crate::access::Access;
 use crate::context::{Context, Phase};
 use crate::group_expiry::GroupExpiry;
+use crate::ietf;
 use crate::ingest::Ingest;
 use crate::join_meter::DRIVER_JOIN_POLL_COUNT;
 use crate::link::{Link, resize_windows};
@@ -125,6 +126,7 @@ where
     if let Some(origin) = replay_origin.as_ref().or(viewed_origin.as_ref()) {
         handshake = handshake.with_publisher(origin);
     }
+    let has_hop_id = handshake.peer_hop().is_some();
     let (session, driver) = handshake.ok().await?;
     let log = Arc::new(ViewerLog::new(context.viewer_metrics.clone()));
     let (draft, traffic) =
@@ -132,8 +134,11 @@ where
     if viewed_origin.is_some() && !draft.is_some_and(Draft::names_start) {
         context.egress.starts.prepare_all_starts().await;
     }
-    if draft.is_none() {
-        transport.expire_groups(GroupExpiry::new(session.version(), traffic));
+    if let Some(draft) = ietf::wire::Draft::from_version(session.version()) {
+        transport.expire_groups(GroupExpiry::new(draft, traffic));
+        if let Some(origin) = viewed_origin.filter(|_| has_hop_id && replay.is_none()) {
+            ietf::serve_namespaces(&transport, draft, origin, context.egress.listings.clone());
+        }
     } else if let Some((origin, draft)) = viewed_origin.zip(draft) {
         let resources = ViewerResources {
             origin,
@@ -144,7 +149,7 @@ where
             traffic,
             log: log.clone(),
         };
-        serve_requests(transport, draft, link.connection.is_none(), resources);
+        serve_requests(&transport, draft, link.connection.is_none(), resources);
     }
     let meter = context.loads[link.worker_index].join_meter.clone();
     tokio::spawn(meter.measure_polls(DRIVER_JOIN_POLL_COUNT, moq_net::time::run(driver).in_current_span()));

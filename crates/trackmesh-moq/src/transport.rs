@@ -1,15 +1,23 @@
-//! The transport that the MoQ library gets: the client's own, except that a moq-lite viewer's requests pass through the
-//! gateway first, and a moq-transport viewer's groups expire.
+//! The transport that the MoQ library gets: the client's own, except that its requests can pass through the
+//! gateway first, and that a moq-transport viewer's groups expire.
 
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use moq_net::web_transport_trait::{RecvStream, Session, Stats};
+use moq_net::StreamError;
+use moq_net::web_transport_trait::{RecvStream, SendStream, Session, Stats};
 use tokio::sync::{Mutex, mpsc};
+use tokio::task::JoinSet;
+use tracing::Instrument;
 
 use crate::group_expiry::{ExpiringStream, GroupExpiry};
 
-pub(crate) type RequestStream<S> =
+/// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
+pub(crate) const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// That of control streams, which precede all groups.
+pub(crate) const CONTROL_PRIORITY: u8 = u8::MAX;
+
+type RequestStream<S> =
     (ExpiringStream<<S as Session>::SendStream>, ReplayedStream<<S as Session>::RecvStream>);
 
 #[derive(Clone)]
@@ -21,10 +29,19 @@ pub(crate) struct FilteredTransport<S: Session> {
     expiry: Arc<OnceLock<Arc<GroupExpiry>>>,
 }
 
+/// A bidirectional stream that the client has opened.
+pub(crate) struct IncomingRequest<S: Session> {
+    pub writer: S::SendStream,
+    pub reader: S::RecvStream,
+    /// What has been read.
+    pub head: Vec<u8>,
+    library_sender: mpsc::UnboundedSender<RequestStream<S>>,
+}
+
 /// A stream of which `head` has been read already.
 pub(crate) struct ReplayedStream<R> {
-    pub(crate) head: Bytes,
-    pub(crate) inner: R,
+    head: Bytes,
+    inner: R,
 }
 
 impl<R> From<R> for ReplayedStream<R> {
@@ -42,11 +59,62 @@ impl<S: Session> FilteredTransport<S> {
         self.expiry.get_or_init(|| expiry.into());
     }
 
-    /// Makes the MoQ library accept only the bidirectional streams that are sent to the result.
-    pub(crate) fn divert_requests(&self) -> mpsc::UnboundedSender<RequestStream<S>> {
-        let (sender, receiver) = mpsc::unbounded_channel();
+    /// Runs `handle_request` for each bidirectional stream. The MoQ library accepts only those that it passes on.
+    pub(crate) fn divert_requests<F>(&self, handle_request: impl Fn(IncomingRequest<S>) -> F + Send + 'static)
+    where
+        S: Session<SendStream: 'static, RecvStream: 'static>,
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let ((library_sender, receiver), transport) = (mpsc::unbounded_channel(), self.inner.clone());
         self.requests.get_or_init(|| receiver.into());
-        sender
+        let closing_sender = library_sender.clone();
+        let accept_streams = async move {
+            let mut requests = JoinSet::new();
+            while let Ok((mut writer, reader)) = transport.accept_bi().await {
+                while requests.try_join_next().is_some() {}
+                writer.set_priority(CONTROL_PRIORITY);
+                let library_sender = library_sender.clone();
+                requests.spawn(handle_request(IncomingRequest {
+                    writer,
+                    reader,
+                    head: Vec::new(),
+                    library_sender,
+                }));
+            }
+        };
+        let task = async move {
+            tokio::select! { () = accept_streams => {} () = closing_sender.closed() => {} }
+        };
+        tokio::spawn(task.in_current_span());
+    }
+}
+
+impl<S: Session> IncomingRequest<S> {
+    /// Reads until `decode` returns the first message, and returns that with its length. Returns `None` if the stream
+    /// ends first, or the message exceeds [`MAX_REQUEST_BYTES`].
+    pub(crate) async fn read_message<T>(
+        &mut self,
+        decode: impl Fn(&mut &[u8]) -> Option<T>,
+    ) -> Option<(T, usize)> {
+        while self.head.len() < MAX_REQUEST_BYTES {
+            self.head.extend_from_slice(&self.reader.read_chunk(MAX_REQUEST_BYTES).await.ok()??);
+            let mut unread = &self.head[..];
+            if let Some(message) = decode(&mut unread) {
+                return Some((message, self.head.len() - unread.len()));
+            }
+        }
+        None
+    }
+
+    pub(crate) fn pass_to_library(self) {
+        let reader = ReplayedStream { head: self.head.into(), inner: self.reader };
+        // Sending fails only if the session has closed.
+        drop(self.library_sender.send((self.writer.into(), reader)));
+    }
+
+    pub(crate) fn abort_streams(mut self, error: StreamError) {
+        self.writer.reset(error.to_code());
+        self.reader.stop(error.to_code());
     }
 }
 

@@ -180,12 +180,10 @@ impl Directory {
                         Announcement::create(&self.origin, prefix.clone(), self.request_sender.clone());
                 }
                 if let Some(announcement) = announcement {
-                    let last_hop = hops.last().copied();
+                    let route = hops.as_slice().into();
                     announcement.announce_route(hops);
-                    self.listings.set_route(
-                        get_broadcast_name(&prefix),
-                        last_hop.filter(|_| announcement.is_announced()),
-                    );
+                    self.listings
+                        .set_route(get_broadcast_name(&prefix), announcement.is_announced().then_some(route));
                     announcement.serve_descendants(&self.origin, broadcast.has_unknown_tracks());
                 }
             }

@@ -5,75 +5,29 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moq_net::{Error, StreamError, broadcast, origin};
-use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
-use trackmesh::{Path, Prefix, Source};
+use tokio::time::{sleep, timeout};
+use trackmesh::Path;
 use trackmesh_auth::AccessPolicy;
 
-use super::DRAIN_TIMEOUT;
+use super::broadcast_state::BroadcastCopy;
 use super::catalog::NamedTracks;
+use super::durations::get_drain_timeout;
 use super::mesh_track::MeshTrack;
 use super::recreation::wait_for_recreation;
 use super::track::{CopyOutcome, copy_track};
-use crate::context::Phase;
-use crate::egress::LiftedDenials;
-use crate::ids::is_anonymous;
 use crate::limits::MAX_TRACKS;
-use crate::lite::Draft;
-use crate::memory::MeteredPublisher;
 use crate::names::{
     CATALOG_NAMES, TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix, is_catalog_name,
 };
-use crate::origin::MAX_RECOVERY_AGE;
 use crate::refusal::Refusal;
 
 /// The delay before an expected track is requested again. It doubles up to [`MAX_RETRY_DELAY`].
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// How long a track that `--track` or a viewer names waits for the catalog, which says whether it is continuous.
-const CATALOG_TIMEOUT: Duration = Duration::from_millis(250);
-/// Bounds the time by which a session's close follows the errors of its tracks.
-const CLOSE_REPORT_TIMEOUT: Duration = Duration::from_millis(100);
-/// Bounds the time by which the end of a track follows its retraction, apart from the MoQ library's delay.
-const TRACK_END_MARGIN: Duration = Duration::from_secs(5);
 /// No encoder has a track with this name.
 const PROBE_NAME: &str = "trackmesh-probe";
-
-/// Returns how long a track has to end once it is retracted or removed.
-pub(super) fn get_drain_timeout(version: moq_net::Version) -> Duration {
-    match Draft::from_version(version).is_some_and(Draft::delays_track_end) {
-        true => MAX_RECOVERY_AGE + TRACK_END_MARGIN,
-        false => DRAIN_TIMEOUT,
-    }
-}
-
-pub(super) struct BroadcastCopy {
-    /// Has all that the client announces.
-    pub origin: origin::Consumer,
-    pub broadcast: broadcast::Consumer,
-    pub version: moq_net::Version,
-    /// The media to copy again, if the mesh has the broadcast from an earlier session of the same encoder.
-    pub overlap_duration: Option<Duration>,
-    pub prefix: Prefix,
-    pub publisher: Arc<MeteredPublisher>,
-    /// Only this broadcast's tracks belong to it, so it is ranked, and stalls, apart from the session's others.
-    pub source: Source,
-    pub policy: watch::Receiver<AccessPolicy>,
-    pub phase: watch::Receiver<Phase>,
-    /// Those of `--track`.
-    pub extra_track_names: Vec<String>,
-    /// The tracks that are requested only because a publisher without a catalog had them when the copy began.
-    pub foreign_track_names: Vec<String>,
-    /// The tracks that this gateway has denied since the copy began.
-    pub denied_names: Mutex<HashSet<String>>,
-    pub lifted_denials: LiftedDenials,
-    pub named_tracks: watch::Sender<NamedTracks>,
-    /// Once the session has closed, until when the encoder's next one can continue its tracks.
-    pub reconnection_deadline: watch::Receiver<Option<Instant>>,
-}
 
 impl BroadcastCopy {
     /// Copies the catalogs, the extra tracks, those that a catalog names and those that viewers request. Once the
@@ -202,42 +156,6 @@ impl BroadcastCopy {
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
         Ok(path)
-    }
-
-    /// Returns whether the earlier groups of the track `name` may be from a denied period. A denied catalog stands for
-    /// the tracks that were not being copied.
-    pub(super) fn was_denied(&self, name: &str) -> bool {
-        let denied_names = self.denied_names.lock();
-        [name].iter().chain(&CATALOG_NAMES).any(|name| denied_names.contains(*name))
-    }
-
-    /// Delays the end of a group or track, if the session's close has caused its `error` and the encoder can return.
-    pub(super) async fn wait_for_reconnection(&self, error: &Error) {
-        let may_be_close = match error {
-            // An IETF client that leaves after `GOAWAY` cancels its streams first.
-            Error::Stream(StreamError::Cancel) => *self.phase.borrow() != Phase::Serving,
-            Error::Stream(_) | Error::Timeout | Error::Old => false,
-            _ => true,
-        };
-        if !may_be_close || is_anonymous(self.source) {
-            return;
-        }
-        let mut deadline = self.reconnection_deadline.clone();
-        drop(timeout(CLOSE_REPORT_TIMEOUT, deadline.wait_for(Option::is_some)).await);
-        let Some(deadline) = *deadline.borrow() else { return };
-        drop(timeout_at(deadline, self.phase.clone().wait_for(|phase| *phase == Phase::Exiting)).await);
-    }
-
-    pub(super) async fn wait_for_catalogs(&self, condition: impl FnMut(&NamedTracks) -> bool) {
-        drop(self.named_tracks.subscribe().wait_for(condition).await);
-    }
-
-    /// Returns whether a catalog names the track `name` as video or audio.
-    pub(super) async fn is_continuous(&self, name: &str) -> bool {
-        if !is_catalog_name(name) {
-            let _ = timeout(CATALOG_TIMEOUT, self.wait_for_catalogs(NamedTracks::has_catalog)).await;
-        }
-        self.named_tracks.borrow().is_continuous(name)
     }
 
     /// Returns whether the client ignores track names, so that what it sends as a catalog is not one.

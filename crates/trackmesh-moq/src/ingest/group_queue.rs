@@ -6,7 +6,7 @@ use std::time::Duration;
 use moq_net::{Timestamp, group};
 use tokio::time::Instant;
 
-use super::track::MAX_AGE;
+use super::durations::MAX_AGE;
 use super::track_start::TrackStart;
 
 /// How long an open group may delay a newer one before it is aborted. A client sends its newest group first, so a short

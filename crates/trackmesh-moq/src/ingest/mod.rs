@@ -1,7 +1,9 @@
 //! Copies the broadcasts of one MoQ session into the mesh, on a relay session of its own.
 
 mod broadcast;
+mod broadcast_state;
 mod catalog;
+mod durations;
 mod group_queue;
 mod mesh_track;
 mod recreation;
@@ -22,7 +24,8 @@ use trackmesh::{ClientOptions, Prefix, Publisher, Source};
 use trackmesh_auth::parse_unverified_permissions;
 use trackmesh_service::log_limited;
 
-use self::broadcast::BroadcastCopy;
+use self::broadcast_state::BroadcastCopy;
+use self::durations::{CACHE_DURATION, DRAIN_TIMEOUT, RECONNECTION_TIMEOUT};
 use self::source_ids::SourceIds;
 use self::track_start::compute_overlap_duration;
 use crate::access::Access;
@@ -34,13 +37,6 @@ use crate::memory::MeteredPublisher;
 use crate::names::{get_broadcast_name, parse_broadcast_prefix};
 use crate::origin::{resolve_again, spawn_origin};
 use crate::refusal::{Refusal, truncate_text};
-
-/// How long past groups can be fetched: the age that hang encoders declare, on which HLS playlists rely.
-const CACHE_DURATION: Duration = Duration::from_secs(30);
-/// After the MoQ session has closed, bounds the copying of its last groups, and then their delivery.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long tracks outlast a lost connection, or a session that has had `GOAWAY`. A stock client dials again within 1 s.
-const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Ingest {
     /// Receives the client's announcements.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use moq_net::{Hop, Version};
 use tokio::time::Instant;
 
-use super::broadcast::get_drain_timeout;
+use super::durations::get_drain_timeout;
 use crate::ids::{ANONYMOUS_ID_MASK, RUN_ID_MASK, derive_id};
 
 /// Bounds the time from the end of a retracted broadcast's tracks until no gateway lists its source as live.

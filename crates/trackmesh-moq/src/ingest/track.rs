@@ -9,8 +9,9 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use trackmesh_service::log_limited;
 
-use super::broadcast::{BroadcastCopy, get_drain_timeout};
+use super::broadcast_state::BroadcastCopy;
 use super::catalog::Catalog;
+use super::durations::{MAX_AGE, get_drain_timeout};
 use super::group_queue::GroupQueue;
 use super::mesh_track::MeshTrack;
 use super::track_start::{OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, find_track_start, resume_track};
@@ -20,8 +21,6 @@ use crate::names::{COMPRESSED_CATALOG_NAME, is_catalog_name};
 use crate::origin::MAX_RECOVERY_AGE;
 use crate::refusal::Refusal;
 
-/// The age of the groups that the client sends at the subscription.
-pub(super) const MAX_AGE: Duration = Duration::from_secs(5);
 /// A migrated encoder sends this much more than its overlap, because a fetch of each further group takes a round trip.
 const OVERLAP_MARGIN: Duration = Duration::from_secs(2);
 /// After a track's end, missing groups are awaited until none has arrived for this long. The encoder may have skipped them.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use moq_net::{Timestamp, Version, group, kio, track};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{CACHE_DURATION, RECONNECTION_TIMEOUT};
+use super::durations::{CACHE_DURATION, RECONNECTION_TIMEOUT};
 use crate::limits::MAX_OVERLAP_DURATION;
 use crate::lite::Draft;
 

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moq_net::web_transport_trait::{RecvStream, SendStream, Session};
-use moq_net::{PathOwned, Pattern, origin};
+use moq_net::{Hop, PathOwned, Pattern, origin};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::retractions::Retractions;
-use super::send_order::CONTROL_PRIORITY;
 use super::wire::Draft;
-use crate::listings::{Change, Entry, Listings, Snapshot};
+use crate::listings::{Change, Entry, Format, Listings, Snapshot};
+use crate::transport::CONTROL_PRIORITY;
 
 /// No client has a broadcast below it, so the answer is short.
 const ROUND_TRIP_PREFIX: &str = "trackmesh-probe";
@@ -64,14 +64,14 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S>
         let listing = self.viewer.listings.open_listing(&origin);
         let mut changes = listing.watch_changes();
         let Snapshot { messages, serials, mut change_index } =
-            listing.get_snapshot(draft.get_number(), |entries| {
+            listing.get_snapshot(Format::Lite(draft.get_number()), |entries| {
                 let mut messages =
                     draft.encode_header(origin.hop(), entries.iter().map(|entry| &entry.suffix));
                 for entry in entries.iter().filter(|_| !draft.has_initial_list()) {
                     messages.extend(draft.encode_announcement(
                         &entry.suffix,
                         None,
-                        [entry.first_hop, origin.hop()],
+                        [get_last_hop(entry), origin.hop()],
                     ));
                 }
                 messages
@@ -116,7 +116,7 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S>
             self.next_id += 1;
         }
         let AnnouncementViewer { draft, origin, .. } = &*self.viewer;
-        draft.encode_announcement(&entry.suffix, previous_id, [entry.first_hop, origin.hop()])
+        draft.encode_announcement(&entry.suffix, previous_id, [get_last_hop(&entry), origin.hop()])
     }
 
     /// Returns the message to send, which may be empty.
@@ -137,6 +137,11 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S>
         }
         message
     }
+}
+
+/// The confirmation of a retraction makes the earlier hops unnecessary.
+fn get_last_hop(entry: &Entry) -> Hop {
+    entry.hops.last().copied().unwrap_or(Hop::UNKNOWN)
 }
 
 /// MoQ acknowledges no retraction, so this makes a request and withdraws it. Any answer shows that the client has read it.

@@ -5,23 +5,19 @@ use std::time::Duration;
 
 use moq_net::web_transport_trait::{RecvStream, SendStream, Session};
 use moq_net::{Path, PathOwned, StreamError, origin, track};
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tracing::Instrument;
 
 use super::announcements::{AnnouncementStream, AnnouncementViewer};
 use super::feed::Feeds;
 use super::group_stream::{GroupSender, SessionSender};
-use super::send_order::CONTROL_PRIORITY;
 use super::subscription::Subscription;
-use super::wire::{Draft, MAX_REQUEST_BYTES, Preferences, Request};
+use super::wire::{Draft, Preferences, Request};
 use crate::egress::{NEWEST_GROUP, TrackStarts};
 use crate::listings::Listings;
 use crate::load::Traffic;
 use crate::names::{build_track_path, parse_broadcast_prefix};
 use crate::refusal::REWIND_UNAVAILABLE;
-use crate::transport::{FilteredTransport, ReplayedStream, RequestStream};
+use crate::transport::{FilteredTransport, IncomingRequest};
 use crate::viewer_log::{TrackRecord, ViewerLog};
 
 /// Bounds the wait for the answer to a request, which is only recorded. The web player gives up after as long.
@@ -47,13 +43,12 @@ struct Viewer<S: Session> {
     replay_origin: Option<origin::Consumer>,
     starts: TrackStarts,
     feeds: Feeds,
-    library_sender: mpsc::UnboundedSender<RequestStream<S>>,
 }
 
 /// Handles the requests of `transport` until it closes. Must precede the session's driver. `is_message_oriented` says
 /// whether each write is a message of its own, as on WebSocket.
 pub(crate) fn serve_requests<S>(
-    transport: FilteredTransport<S>,
+    filtered_transport: &FilteredTransport<S>,
     draft: Draft,
     is_message_oriented: bool,
     resources: ViewerResources,
@@ -61,35 +56,23 @@ pub(crate) fn serve_requests<S>(
     S: Session<SendStream: 'static, RecvStream: 'static>,
 {
     let ViewerResources { origin, replay_origin, listings, starts, feeds, traffic, log } = resources;
-    let (library_sender, transport, (order, retractions)) =
-        (transport.divert_requests(), transport.inner, Default::default());
+    let (transport, (order, retractions)) = (filtered_transport.inner.clone(), Default::default());
     let announcements =
         AnnouncementViewer { transport: transport.clone(), draft, origin, listings, retractions }.into();
     let sender = SessionSender { transport, draft, is_message_oriented, traffic, log, order }.into();
-    let viewer = Arc::new(Viewer { sender, announcements, replay_origin, starts, feeds, library_sender });
-    tokio::spawn(viewer.accept_requests().in_current_span());
+    let viewer = Arc::new(Viewer { sender, announcements, replay_origin, starts, feeds });
+    filtered_transport.divert_requests(move |request| viewer.clone().handle_request(request));
 }
 
 impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
-    async fn accept_requests(self: Arc<Self>) {
-        let mut requests = JoinSet::new();
-        let accept_streams = async {
-            while let Ok((writer, reader)) = self.sender.transport.accept_bi().await {
-                while requests.try_join_next().is_some() {}
-                requests.spawn(self.clone().handle_request(writer, reader));
-            }
-        };
-        tokio::select! { () = accept_streams => {} () = self.library_sender.closed() => {} }
-    }
-
-    async fn handle_request(self: Arc<Self>, mut writer: S::SendStream, mut reader: S::RecvStream) {
-        writer.set_priority(CONTROL_PRIORITY);
-        let mut head = Vec::new();
-        let error = match self.read_request(&mut reader, &mut head).await {
+    async fn handle_request(self: Arc<Self>, mut stream: IncomingRequest<S>) {
+        let request = stream.read_message(|input| self.sender.draft.decode_request(input)).await;
+        let IncomingRequest { writer, reader, head, .. } = &mut stream;
+        let error = match request {
             None => StreamError::Cancel,
             Some((Request::Announcements { prefix }, _)) => {
                 let announcements = AnnouncementStream::new(self.announcements.clone(), prefix);
-                tokio::select! { _ = announcements.write_announcements(&mut writer) => {} _ = reader.read_chunk(1) => {} }
+                tokio::select! { _ = announcements.write_announcements(writer) => {} _ = reader.read_chunk(1) => {} }
                 StreamError::Cancel
             }
             Some((Request::Track { broadcast, name, subscription }, _))
@@ -100,7 +83,7 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
                 StreamError::Unroutable
             }
             Some((Request::Track { broadcast, name, subscription: Some(request) }, length)) => {
-                let streams = (&mut writer, &mut reader, head.split_off(length));
+                let streams = (&mut *writer, reader, head.split_off(length));
                 match Box::pin(self.serve_subscription(broadcast, name, request, streams)).await {
                     Ok(()) if writer.finish().is_ok() => return drop(writer.closed().await),
                     Ok(()) => StreamError::Cancel,
@@ -108,11 +91,7 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
                 }
             }
             Some((request, _)) => {
-                // Sending fails only if the session has closed.
-                drop(
-                    self.library_sender
-                        .send((writer.into(), ReplayedStream { head: head.into(), inner: reader })),
-                );
+                stream.pass_to_library();
                 if let Request::Track { broadcast, name, .. } = request {
                     let record = self.record_request(&broadcast, &name);
                     Box::pin(self.record_answer(&broadcast, &name, &record)).await;
@@ -120,20 +99,7 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
                 return;
             }
         };
-        writer.reset(error.to_code());
-        reader.stop(error.to_code());
-    }
-
-    /// Appends to `head` until that has a request, and returns it with its length. Returns `None` if the stream ends first.
-    async fn read_request(&self, reader: &mut S::RecvStream, head: &mut Vec<u8>) -> Option<(Request, usize)> {
-        while head.len() < MAX_REQUEST_BYTES {
-            head.extend_from_slice(&reader.read_chunk(MAX_REQUEST_BYTES).await.ok()??);
-            let mut unread = &head[..];
-            if let Some(request) = self.sender.draft.decode_request(&mut unread) {
-                return Some((request, head.len() - unread.len()));
-            }
-        }
-        Some((Request::Other, head.len()))
+        stream.abort_streams(error);
     }
 
     async fn serve_subscription(

@@ -4,8 +4,8 @@
 
 use std::cmp::Reverse;
 
-/// That of control streams, which precede all groups.
-pub(super) const CONTROL_PRIORITY: u8 = u8::MAX;
+use crate::transport::CONTROL_PRIORITY;
+
 const MAX_PRIORITY: u8 = CONTROL_PRIORITY - 1;
 
 /// The greater is sent first: the higher track priority, then the older subscription, then the newer group.

@@ -16,8 +16,9 @@ use trackmesh::Path;
 use super::feed::{Feed, FeedMember, Feeds, TrackCursor, TrackEvent};
 use super::group_stream::GroupSender;
 use super::shared_group::SharedGroup;
-use super::wire::{MAX_REQUEST_BYTES, Preferences};
+use super::wire::Preferences;
 use crate::egress::TrackStarts;
+use crate::transport::MAX_REQUEST_BYTES;
 
 /// A subscription keeps its own cursor for this long, in which the track may still add the groups before its first.
 const MIN_PRIVATE_DURATION: Duration = Duration::from_secs(1);

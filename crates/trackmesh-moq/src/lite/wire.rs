@@ -8,9 +8,6 @@ use moq_net::{Datagram, Error, Hop, Path, PathOwned, StreamError, VarInt, Versio
 
 use crate::varint::{read_bytes, read_integer, read_string, write_bytes, write_integer};
 
-/// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
-pub(super) const MAX_REQUEST_BYTES: usize = 16 << 10;
-
 const GROUP_STREAM: u64 = 0;
 const ANNOUNCE_STREAM: u64 = 1;
 const SUBSCRIBE_STREAM: u64 = 2;
