@@ -24,6 +24,7 @@ Each entry has one decision: its problem, the options with their numbers, and th
 - [Dividing a relay's work between threads](threads.md)
 - [Responders on workers](worker-responders.md)
 - [Running the workers on threads](worker-threads.md)
+- [Scheduling the exclusive sections](section-schedule.md)
 - [Logs that other threads read without a lock](shared-logs.md)
 - [Ingest in batches, and in two phases](ingest.md)
 - [Live records are pulled at the flush, from one shared ring](pulled-records.md)

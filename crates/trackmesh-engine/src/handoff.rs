@@ -61,6 +61,8 @@ pub struct Mailbox {
     pub requests: Vec<WorkerRequest>,
     /// Whether some of `requests` cannot wait until the core runs for another reason.
     pub is_urgent: bool,
+    /// The sessions whose input waits for the core take turns in the order of their slots.
+    pub next_input_slot: u32,
 }
 
 impl Mailbox {

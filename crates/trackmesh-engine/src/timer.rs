@@ -180,6 +180,17 @@ impl TimerTable {
         self.queues[queue as usize].first_key_value().map_or(Timestamp::MAX, |(position, _)| position.0)
     }
 
+    /// Stops the first [`Timer::Input`] from slot `start`, or else the first of all, and returns its slot.
+    pub fn pop_input(&mut self, start: Slot) -> Option<Slot> {
+        let find_first =
+            |start| self.positions.range(Timer::Input(start)..=Timer::Input(Slot(u32::MAX))).next();
+        let (&Timer::Input(slot), _) = find_first(start).or_else(|| find_first(Slot(0)))? else {
+            return None;
+        };
+        self.stop(Timer::Input(slot));
+        Some(slot)
+    }
+
     /// Stops and returns the timer of `queue` that has been due the longest.
     pub fn pop_expired(&mut self, queue: TimerQueue, now: Timestamp) -> Option<Timer> {
         let timer = self.queues[queue as usize].first_entry().filter(|entry| entry.key().0 <= now)?.remove();

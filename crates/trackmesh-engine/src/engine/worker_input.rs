@@ -3,7 +3,10 @@
 use smallvec::SmallVec;
 
 use super::{Engine, Role};
+use crate::Timestamp;
+use crate::budget::{Work, WorkBudget};
 use crate::handoff::{InputOwner, WorkerRequest};
+use crate::node::Node;
 use crate::session::DeferredInput;
 use crate::slot::Slot;
 use crate::store::{InboundChunk, PREFETCH_LENGTH};
@@ -25,6 +28,22 @@ impl<R: Role> Engine<R> {
     #[inline]
     pub(super) fn is_input_left_to_core(&self, slot: Slot) -> bool {
         R::IS_WORKER && self.node.sessions[slot].handoff.input_owner != InputOwner::Worker
+    }
+
+    /// Handles [`Timer::Input`] ahead of the other timers, for one work budget. Returns whether input may be left.
+    pub fn decode_waiting_input(&mut self, now: Timestamp) -> bool {
+        self.advance_clock(now);
+        self.node.context.budget = WorkBudget::default();
+        while self.node.context.budget.has_capacity() {
+            let Node { context, mailbox, .. } = &mut self.node;
+            let Some(slot) = context.timer_table.pop_input(Slot(mailbox.next_input_slot)) else {
+                return false;
+            };
+            mailbox.next_input_slot = slot.0 + 1;
+            self.process_input(slot, &[]);
+            self.node.context.budget.spend(Work::Visit, 1);
+        }
+        true
     }
 
     /// Asks the core to decode the backlog of the session in `slot`.

@@ -52,7 +52,6 @@ use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::node::Node;
-use crate::statistics::Counter;
 use crate::wire::SessionMessage;
 use crate::{Authorizer, CacheShortfall, OriginId, Path, RelayConfig, SessionId, Timestamp};
 
@@ -103,14 +102,6 @@ impl RelayCore {
                 node.context.send_message(slot, SessionMessage::Certificate(proof));
             }
         });
-    }
-
-    /// Estimates the CPU time that sending records has taken since the start. Workers can take all of that work.
-    pub fn estimate_record_output_time(&self) -> Duration {
-        let [frame_count, byte_count, batch_count] =
-            [Counter::FramesSent, Counter::PayloadBytesSent, Counter::BatchesSent]
-                .map(|counter| self.0.node.context.statistics.get(counter));
-        Duration::from_nanos(frame_count * 150 + byte_count * 2 / 5 + batch_count.min(frame_count) * 6_000)
     }
 
     pub fn get_incarnation(&self) -> OriginId {

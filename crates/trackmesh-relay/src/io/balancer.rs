@@ -8,31 +8,14 @@ use std::time::Duration;
 
 use trackmesh_proto::Timestamp;
 
-/// Workers start when the protocol thread runs for this share of the time, and has lately had [`MIN_RUN_RATIO`].
-const START_CPU_LOAD: f64 = 0.8;
-/// On a contended host a preempted holder of the lock delays every thread. There the thread must have been saturated for
-/// [`LASTING_LOAD_DURATION`], and have run for this share of that time.
-const CONTENDED_START_CPU_LOAD: f64 = 0.6;
-/// The estimated load of sending records that workers need to start, and to continue. Routing and cold joins run in
-/// exclusive sections, so workers would only take time from them.
-const START_RECORD_LOAD: f64 = 0.2;
-const CONTENDED_START_RECORD_LOAD: f64 = 0.3;
-const STOP_RECORD_LOAD: f64 = 0.1;
-/// A relay with this many subscribers mainly serves them, whatever it has sent: an overload lowers its output of records.
-/// It starts workers at this busy load, CPU load and load of output.
-const MIN_DENSE_SUBSCRIBER_COUNT: usize = 100;
-const DENSE_START_LOAD: f64 = 0.6;
-const DENSE_START_CPU_LOAD: f64 = 0.5;
-const MIN_DENSE_OUTPUT_LOAD: f64 = 0.1;
-/// Workers stop at once while the core has this load, if one thread can send their records.
-const MAX_CORE_LOAD: f64 = 0.5;
-const MAX_SINGLE_RECORD_LOAD: f64 = 0.4;
-/// They then stay off for this long.
-const RESTART_DELAY: Duration = Duration::from_secs(5);
+/// Workers start above this load of the protocol thread. Below it they would only add delay and wake-ups.
+const START_LOAD: f64 = 0.6;
+/// The thread must also run for this share of the time. Otherwise it waits for a core, and so would the workers.
+const START_CPU_LOAD: f64 = 0.5;
 /// They stop when all threads together have less.
 const STOP_LOAD: f64 = 0.45;
 /// Less output than this costs as much to hand over as to write.
-const MIN_OUTPUT_LOAD: f64 = 0.25;
+const MIN_OUTPUT_LOAD: f64 = 0.1;
 /// Above this mean load the threads double. One with less keeps its sessions. The flush budget aims a little lower.
 const MAX_THREAD_LOAD: f64 = 0.72;
 /// They halve if that leaves a mean load below this.
@@ -63,11 +46,6 @@ const MAX_URGENT_RATIO: f64 = 0.4;
 /// The totals since the threads started, and their present backlogs.
 #[derive(Clone, Default)]
 pub(super) struct LoadSample {
-    /// The time in the core, and in its waits for the lock.
-    pub core_duration: Duration,
-    /// See [`trackmesh_proto::RelayCore::estimate_record_output_time`].
-    pub record_duration: Duration,
-    pub subscriber_count: usize,
     /// The protocol thread's busy time that no worker could have taken.
     pub serial_duration: Duration,
     /// Its CPU time.
@@ -114,12 +92,6 @@ pub(super) struct Balancer {
     lasting_serial_load: f64,
     protocol_cpu_load: f64,
     lock_wait_load: f64,
-    core_load: f64,
-    record_load: f64,
-    /// The slow means of the protocol thread's busy load, and of `protocol_cpu_load`, `core_load` and `record_load`.
-    lasting_loads: [f64; 4],
-    /// While workers are in use, this is when they started.
-    next_start_at: Timestamp,
     workers: Vec<WorkerLoad>,
     /// The mean over all further threads that may start, so it nears 1 only when none can be added.
     pub mean_worker_load: f64,
@@ -140,6 +112,11 @@ impl Balancer {
     pub fn is_saturated(&self) -> bool {
         let loads = self.workers.iter().take(self.thread_count).skip(1).map(|load| load.busy_load);
         loads.sum::<f64>() > SATURATED_LOAD * (self.thread_count - 1) as f64
+    }
+
+    /// Returns whether the protocol thread often has no processor core while it is busy.
+    fn is_contended(&self) -> bool {
+        self.protocol_cpu_load < MIN_RUN_RATIO * (self.serial_load + self.workers[0].busy_load)
     }
 
     /// Follows a failure to start more than `thread_count` threads. The next sample may ask for them again.
@@ -192,39 +169,12 @@ impl Balancer {
                     * (load.busy_load + load.backlog_load - load.lasting_load);
             }
         }
-        update_load(&mut self.core_load, previous.core_duration, sample.core_duration, 1.0);
-        update_load(
-            &mut self.record_load,
-            previous.record_duration,
-            sample.record_duration,
-            self.max_thread_count as f64,
-        );
-        let loads = [
-            self.serial_load + self.workers[0].busy_load,
-            self.protocol_cpu_load,
-            self.core_load,
-            self.record_load,
-        ];
-        for (lasting_load, load) in self.lasting_loads.iter_mut().zip(loads) {
-            *lasting_load += compute_weight(LASTING_LOAD_DURATION) * (load - *lasting_load);
-        }
         let loads = self.workers[1..].iter().map(|load| load.busy_load);
         let mean_load = loads.sum::<f64>() / (self.max_thread_count - 1).max(1) as f64;
         self.mean_worker_load += compute_weight(MEAN_LOAD_DURATION) * (mean_load - self.mean_worker_load);
         let is_saturated = total_load - lock_wait_load >= SATURATED_LOAD * self.thread_count as f64;
-        // The slow mean includes the time before the workers started, when the core had all the load.
-        let [.., core_load, record_load] = self.lasting_loads;
-        if self.thread_count > self.min_thread_count
-            && now >= self.next_start_at + LASTING_LOAD_DURATION
-            && core_load.min(self.core_load) > MAX_CORE_LOAD
-            && record_load.max(self.record_load) < MAX_SINGLE_RECORD_LOAD
-        {
-            (self.thread_count, self.next_start_at) = (self.min_thread_count, now + RESTART_DELAY);
-        } else if self.thread_count == 1 {
-            self.next_start_at = self.next_start_at.max(now);
-        }
-        let needed_count = if now < self.next_start_at { 1 } else { self.count_needed_threads(is_saturated) };
-        let needed_count = needed_count.clamp(self.min_thread_count, self.max_thread_count);
+        let needed_count =
+            self.count_needed_threads(is_saturated).clamp(self.min_thread_count, self.max_thread_count);
         if needed_count > self.thread_count {
             self.lasting_serial_load = self.serial_load;
             self.workers.iter_mut().for_each(|load| load.lasting_load = load.busy_load + load.backlog_load);
@@ -238,32 +188,19 @@ impl Balancer {
         let worker_load = self.workers.iter().map(|load| load.busy_load).sum::<f64>();
         // A further worker would only wait for the same sections.
         let total_load = self.serial_load + worker_load - self.lock_wait_load;
-        let [busy_load, cpu_load, _, record_load] = self.lasting_loads;
-        let is_dense = self.last_sample.1.subscriber_count >= MIN_DENSE_SUBSCRIBER_COUNT;
         let needs_workers = match self.thread_count {
-            1 if is_dense => {
-                total_load >= DENSE_START_LOAD
-                    && self.protocol_cpu_load >= DENSE_START_CPU_LOAD
-                    && worker_load >= MIN_DENSE_OUTPUT_LOAD
-            }
-            _ if is_dense => total_load >= STOP_LOAD,
             1 => {
-                let is_running =
-                    self.protocol_cpu_load >= START_CPU_LOAD && cpu_load >= MIN_RUN_RATIO * busy_load;
-                let is_starved = busy_load >= SATURATED_LOAD && cpu_load >= CONTENDED_START_CPU_LOAD;
-                worker_load >= MIN_OUTPUT_LOAD
-                    && ((is_running && self.record_load >= START_RECORD_LOAD)
-                        || (is_starved && record_load >= CONTENDED_START_RECORD_LOAD))
+                total_load >= START_LOAD
+                    && self.protocol_cpu_load >= START_CPU_LOAD
+                    && worker_load >= MIN_OUTPUT_LOAD
             }
-            _ => total_load >= STOP_LOAD && record_load.max(self.record_load) >= STOP_RECORD_LOAD,
+            _ => total_load >= STOP_LOAD,
         };
-        let is_contended =
-            self.protocol_cpu_load < MIN_RUN_RATIO * (self.serial_load + self.workers[0].busy_load);
         match self.thread_count {
             _ if !needs_workers => 1,
             count
                 if count >= SATURATED_THREAD_COUNT
-                    && is_contended
+                    && self.is_contended()
                     && total_load >= MAX_HALVED_LOAD * (count / 2) as f64 =>
             {
                 count
@@ -339,21 +276,12 @@ mod tests {
         session_counts: Vec<usize>,
         /// The share of its busy time in which the protocol thread has a processor core.
         run_ratio: f64,
-        /// The share of the sessions' load that is the sending of records.
-        record_ratio: f64,
     }
 
     impl Model {
         fn new(max_thread_count: usize) -> Self {
             let (balancer, (now, sample)) = (Balancer::new(1..=max_thread_count), Default::default());
-            Self {
-                balancer,
-                now,
-                sample,
-                session_counts: vec![SESSION_COUNT],
-                run_ratio: 1.0,
-                record_ratio: 0.7,
-            }
+            Self { balancer, now, sample, session_counts: vec![SESSION_COUNT], run_ratio: 1.0 }
         }
 
         /// Returns the number of sessions that moved.
@@ -371,8 +299,6 @@ mod tests {
                     worker.backlog_duration =
                         Duration::from_micros(if load + other_load > 1.0 { 30 * *count as u64 } else { 0 });
                     self.sample.serial_duration += interval.mul_f64(other_load);
-                    self.sample.core_duration += interval.mul_f64(other_load);
-                    self.sample.record_duration += interval.mul_f64(load * self.record_ratio);
                     if index == 0 {
                         self.sample.protocol_cpu_duration +=
                             interval.mul_f64((load + other_load) * self.run_ratio);
@@ -404,8 +330,7 @@ mod tests {
             (8, 0.9, 0.05, 1.0),
             (1, 0.5, 3.0, 1.0),
             (8, 0.3, 0.6, 0.5),
-            (8, 0.3, 3.0, 0.5),
-            (8, 0.2, 0.6, 0.75),
+            (8, 0.3, 3.0, 0.45),
         ];
         for (max_thread_count, serial_load, session_load, run_ratio) in cases {
             let mut model = Model { run_ratio, ..Model::new(max_thread_count) };
@@ -416,7 +341,7 @@ mod tests {
 
     #[test]
     fn threads_share_a_load_and_stop_after_it() {
-        for (session_load, expected_thread_count) in [(0.45, 2), (1.0, 4), (4.0, 8)] {
+        for (session_load, expected_thread_count) in [(0.3, 2), (1.0, 4), (4.0, 8)] {
             let mut model = Model::new(8);
 
             model.run_load(6_000, 0.4, session_load);
@@ -433,7 +358,7 @@ mod tests {
 
     #[test]
     fn threads_that_wait_for_cores_stop_doubling() {
-        for (run_ratio, expected_thread_count) in [(1.0, 32), (0.7, SATURATED_THREAD_COUNT)] {
+        for (run_ratio, expected_thread_count) in [(1.0, 32), (0.6, SATURATED_THREAD_COUNT)] {
             let mut model = Model { run_ratio, ..Model::new(32) };
             model.run_load(3_000, 0.2, 20.0);
             assert_eq!(model.balancer.get_thread_count(), expected_thread_count);
@@ -441,24 +366,18 @@ mod tests {
     }
 
     #[test]
-    fn control_traffic_starts_no_worker_and_stops_those_that_wait_for_it() {
-        let mut model = Model { record_ratio: 0.1, ..Model::new(8) };
-        model.run_load(5_000, 0.5, 0.5);
-        assert_eq!(model.session_counts, [SESSION_COUNT]);
-        model.record_ratio = 0.7;
+    fn workers_continue_while_the_core_has_most_of_the_load() {
+        let mut model = Model::new(8);
         model.run_load(3_000, 0.35, 0.5);
+
+        model.run_load(5_000, 0.7, 0.5);
+
         assert!(model.balancer.get_thread_count() > 1);
-
-        model.run_load(1_000, 0.7, 0.5);
-
-        assert_eq!(model.balancer.get_thread_count(), 1);
-        assert_eq!(model.run_load(3_000, 0.5, 0.5), 0);
     }
 
     #[test]
-    fn overloaded_edge_on_a_contended_host_starts_workers() {
-        let mut model = Model { run_ratio: 0.7, record_ratio: 0.1, ..Model::new(8) };
-        model.sample.subscriber_count = SESSION_COUNT;
+    fn overloaded_relay_on_a_contended_host_starts_workers() {
+        let mut model = Model { run_ratio: 0.7, ..Model::new(8) };
         model.run_load(200, 0.3, 3.0);
         assert_eq!(model.balancer.get_thread_count(), 8);
     }

@@ -1,25 +1,24 @@
-//! The reader-writer lock of a relay's state (`journal/worker-threads.md`).
+//! The reader-writer lock of a relay's state (`journal/section-schedule.md`).
 //!
-//! Workers hold it shared, and every other use is an exclusive section. Both sides spin before they block, because a
-//! section is shorter than the wake-ups of its waiters. The request count only affects the order of the holders.
+//! Workers hold it shared, and every other use is an exclusive section. A worker never blocks in it, because the lock
+//! could then pass to a thread that has no processor core. The request count only affects the order of the holders.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use trackmesh_proto::Timestamp;
-use trackmesh_transport::{CpuSample, read_clock};
+use trackmesh_transport::read_clock;
+
+use super::poller::Notifier;
 
 /// Exceeds most steps of a worker. One that has not released the lock in this time may have lost its processor core, and
 /// the others then continue.
 const REQUEST_TIMEOUT: Duration = Duration::from_micros(500);
 /// A section that is this late waits without a timeout. The workers that it blocks free cores for the preempted ones.
 const MAX_SECTION_DELAY: Duration = Duration::from_millis(10);
-/// Covers a request and most sections.
-const MAX_SPIN_DURATION: Duration = Duration::from_micros(1_500);
-/// A thread that shares its core would spend its share on spinning.
-const CONTENDED_SPIN_DURATION: Duration = Duration::from_micros(50);
 
 /// A sum of durations, to which any thread adds.
 #[derive(Default)]
@@ -42,14 +41,16 @@ pub(super) struct RelayLock<T> {
     pub shared_wait: DurationCounter,
     /// The time for which sections have waited.
     pub exclusive_wait: DurationCounter,
+    /// The threads that sleep until the lock is available.
+    waiters: Mutex<Vec<Arc<Notifier>>>,
     /// It is boxed so that its cache line is not that of `request_count`, which workers read after each step.
     state: Box<RwLock<T>>,
 }
 
 impl<T> RelayLock<T> {
     pub fn new(state: T) -> Self {
-        let (request_count, shared_wait, exclusive_wait) = Default::default();
-        Self { request_count, shared_wait, exclusive_wait, state: Box::new(RwLock::new(state)) }
+        let (request_count, shared_wait, exclusive_wait, waiters) = Default::default();
+        Self { request_count, shared_wait, exclusive_wait, waiters, state: Box::new(RwLock::new(state)) }
     }
 
     /// Returns whether a worker should release the lock.
@@ -62,15 +63,30 @@ impl<T> RelayLock<T> {
         !self.is_requested() && !self.state.is_locked_exclusive()
     }
 
-    pub fn lock_shared(&self, cpu: CpuSample) -> RwLockReadGuard<'_, T> {
+    pub fn try_lock_shared(&self, spin_duration: Duration) -> Option<RwLockReadGuard<'_, T>> {
         let try_lock = || if self.is_requested() { None } else { self.state.try_read() };
-        try_lock().unwrap_or_else(|| {
+        try_lock().or_else(|| {
             let start = read_clock();
-            let spin_duration = if cpu.is_contended() { CONTENDED_SPIN_DURATION } else { MAX_SPIN_DURATION };
-            let guard = spin_until(start + spin_duration, try_lock).unwrap_or_else(|| self.state.read());
+            let guard = spin_until(start + spin_duration, try_lock);
             self.shared_wait.add(read_clock().duration_since(start));
             guard
         })
+    }
+
+    /// Has `notifier` called when the present request or section ends. Returns false if there is none.
+    pub fn try_add_waiter(&self, notifier: &Arc<Notifier>) -> bool {
+        let mut waiters = self.waiters.lock();
+        let is_available = self.is_available();
+        if !is_available && !waiters.iter().any(|waiter| Arc::ptr_eq(waiter, notifier)) {
+            waiters.push(notifier.clone());
+        }
+        !is_available
+    }
+
+    /// Must follow the release of an exclusive guard.
+    pub fn wake_waiters(&self) {
+        let waiters = std::mem::take(&mut *self.waiters.lock());
+        waiters.iter().for_each(|waiter| waiter.notify());
     }
 
     pub fn lock_exclusive(&self) -> RwLockWriteGuard<'_, T> {
@@ -97,6 +113,9 @@ impl<T> RelayLock<T> {
                 .or_else(|| may_block.then(|| self.state.write()));
             self.request_count.fetch_sub(1, Relaxed);
             self.exclusive_wait.add(read_clock().duration_since(start));
+            if guard.is_none() {
+                self.wake_waiters();
+            }
             guard
         })
     }

@@ -15,7 +15,7 @@ use trackmesh_transport::{read_clock, sample_cpu};
 
 use super::poller::Poller;
 use super::relay_state::SharedState;
-use super::shard::{CORE_SHARD, MAX_BARRIER_AGE, Shard};
+use super::shard::{CORE_SHARD, Deferral, MAX_BARRIER_AGE, Shard};
 use super::worker_pool::WorkerPool;
 
 /// Each section stops the workers and then wakes them, and the wait for it delays each record. The interval grows by the
@@ -32,6 +32,9 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(200);
 /// While the cache evicts unsent records, busy workers get this many times a section's duration before the next
 /// (`journal/cache-collapse.md`).
 const FAVOURED_OUTPUT_RATIO: u32 = 6;
+/// A section decodes the input that workers have left for this long, or for twice as long as their requests have taken.
+/// That input answers earlier requests.
+const MIN_INPUT_DURATION: Duration = Duration::from_millis(1);
 /// The timeout of a poll is rounded up to this.
 const POLL_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -58,6 +61,8 @@ struct SectionSchedule {
     /// The time in the failed requests since then.
     failed_wait: Duration,
     mean_wait: Duration,
+    /// Whether the last section has left input, or sessions to open.
+    has_remaining_work: bool,
 }
 
 impl ProtocolThread {
@@ -93,18 +98,26 @@ impl ProtocolThread {
         self.shard.read_input(start);
         let now = read_clock();
         self.update_barrier(now);
-        if now >= self.get_section_time() {
+        let mut turn_duration = Duration::ZERO;
+        if now >= self.get_section_time(now) && self.schedule.blocked_at.is_none() {
+            self.pool.run_late_workers(&self.shared, self.has_backlog());
+            turn_duration = read_clock().duration_since(now);
+        }
+        let now = now + turn_duration;
+        if now >= self.get_section_time(now) {
             self.try_run_section(now);
         }
         self.shard.move_sessions(&self.shared);
         let now = read_clock();
-        self.shard.handle.busy_duration.add(now.duration_since(start));
+        self.shard.handle.busy_duration.add(now.duration_since(start + turn_duration));
         self.pool.balance_load(now, &self.shared, &self.poller, self.shard.output_duration);
         if let Some(worker) = self.pool.local_workers.get_mut(1) {
             timeout = timeout.min(worker.run_step(now, &self.shared));
         }
-        let deadline = self.get_section_time().min(self.shard.get_move_time(&self.shared));
-        let core_timeout = deadline.duration_since(read_clock());
+        let now = read_clock();
+        self.shared.has_core_backlog.store(self.pool.is_active() && self.has_backlog(), SeqCst);
+        let deadline = self.get_section_time(now).min(self.shard.get_move_time(&self.shared));
+        let core_timeout = deadline.duration_since(now);
         let is_urgent =
             self.has_backlog() && self.schedule.blocked_at.is_none() && core_timeout < POLL_RESOLUTION;
         self.timeout = match (is_urgent || self.shard.has_transfers(), self.shard.may_run_timers) {
@@ -142,14 +155,21 @@ impl ProtocolThread {
     /// Returns whether a later section would do no more work than one now.
     fn has_backlog(&self) -> bool {
         self.shard.has_backlog()
+            || self.schedule.has_remaining_work
             || self.shared.has_paused_input.load(SeqCst)
             || self.get_timer_deadline() <= self.schedule.last_ended_at
     }
 
     /// Returns when the next section is due, unless there is new work by then.
-    fn get_section_time(&self) -> Timestamp {
+    fn get_section_time(&self, now: Timestamp) -> Timestamp {
+        if self.schedule.blocked_at.is_some()
+            && self.shared.awaits_release.load(SeqCst)
+            && !self.pool.has_stalled_worker(now)
+        {
+            return Timestamp::ZERO;
+        }
         if self.has_backlog() {
-            let is_free = self.pool.is_idle() && self.schedule.blocked_at.is_none();
+            let is_free = self.schedule.blocked_at.is_none() && !self.pool.has_active_worker(now);
             return if is_free { Timestamp::ZERO } else { self.schedule.next_urgent_at };
         }
         let has_work = self.shard.has_endpoint_work()
@@ -162,7 +182,11 @@ impl ProtocolThread {
         let (shared, cpu) = (&*self.shared, sample_cpu(now).with_worker_load(self.pool.get_mean_load()));
         let state = if self.pool.is_active() {
             let due_at = *self.schedule.blocked_at.get_or_insert(now);
-            shared.lock.try_lock_exclusive(due_at, self.pool.has_stalled_worker(now))
+            let state = shared.lock.try_lock_exclusive(due_at, self.pool.has_stalled_worker(now));
+            shared
+                .awaits_release
+                .store(state.is_none() && self.pool.has_stalled_worker(read_clock()), SeqCst);
+            state
         } else {
             Some(shared.lock.lock_exclusive())
         };
@@ -172,22 +196,39 @@ impl ProtocolThread {
         };
         shared.has_core_work.store(false, SeqCst);
         shared.has_paused_input.store(false, SeqCst);
-        let favours_output = shared.run_section(state, |state, now| {
+        let (favours_output, has_remaining_work) = shared.run_section(state, |state, now| {
+            let request_duration = read_clock().duration_since(now);
             cpu.report(&mut state.core, now);
             state.writable_sessions.drain(..).for_each(|id| self.shard.mark_writable(id));
             shared.open_requests.open_sessions(now, state, || self.pool.select_shard());
+            let has_input = state.has_worker_sessions()
+                && decode_waiting_input(&mut state.core, MIN_INPUT_DURATION.max(2 * request_duration));
             self.shard.run_endpoint(&mut state.core, |_| false);
             self.pool.count_sessions(state);
             shared.replace_core_deadline(state.core.poll_timeout());
-            state.core.is_evicting_unsent_records()
+            (state.core.is_evicting_unsent_records(), has_input || !shared.open_requests.is_empty())
         });
         let end = read_clock();
         match self.pool.is_active() {
             true => self.schedule.handle_section(now, start..end, &self.pool, favours_output),
             false => self.schedule = SectionSchedule { last_ended_at: end, ..SectionSchedule::default() },
         }
-        self.shard.write_output(false);
+        self.schedule.has_remaining_work = has_remaining_work;
+        self.shard.write_output(Deferral::None);
     }
+}
+
+/// Returns whether input may be left after `duration`.
+fn decode_waiting_input(core: &mut RelayCore, duration: Duration) -> bool {
+    let mut now = read_clock();
+    let deadline = now + duration;
+    while core.decode_waiting_input(now) {
+        now = read_clock();
+        if now >= deadline {
+            return true;
+        }
+    }
+    false
 }
 
 impl SectionSchedule {
@@ -208,8 +249,9 @@ impl SectionSchedule {
         let Range { start, end } = section;
         let wait = std::mem::take(&mut self.failed_wait) + start.duration_since(requested_at);
         self.mean_wait = (self.mean_wait * 7 + wait.min(MAX_SECTION_INTERVAL)) / 8;
-        let ratio = if favours_output { FAVOURED_OUTPUT_RATIO } else { 1 };
-        self.next_urgent_at = end + end.duration_since(start).min(MAX_SECTION_INTERVAL) * ratio;
+        let duration = end.duration_since(start).min(MAX_SECTION_INTERVAL);
+        self.next_urgent_at =
+            end + if favours_output { duration * FAVOURED_OUTPUT_RATIO } else { duration / 2 };
         let mut interval = (self.mean_wait * INTERVAL_PER_WAIT)
             .max(MIN_SECTION_INTERVAL * pool.get_thread_count() as u32)
             .min(MAX_SECTION_INTERVAL);

@@ -13,13 +13,18 @@ use trackmesh_proto::{
     CloseReason, Credential, Endpoint, PeerKind, RelayCore, RelayId, RelayWorker, SessionEvent, SessionId,
     SessionOptions, Timestamp,
 };
-use trackmesh_transport::{Connection, read_clock};
+use trackmesh_transport::{Connection, CpuSample, read_clock};
 
 use super::lock::{DurationCounter, RelayLock};
 use super::open_requests::OpenRequests;
 use super::poller::Notifier;
 use super::shard::{CORE_SHARD, Command, ShardHandle, Socket};
 use super::{ClosedSession, EstablishedSession, OpenSession};
+
+/// Covers a request and most sections.
+const MAX_SPIN_DURATION: Duration = Duration::from_micros(1_500);
+/// A thread that shares its core would spend its share on spinning.
+const MIN_SPIN_DURATION: Duration = Duration::from_micros(50);
 
 /// The state of all threads.
 pub(super) struct SharedState {
@@ -30,6 +35,10 @@ pub(super) struct SharedState {
     pub has_core_work: AtomicBool,
     /// Whether a worker reads no more from some session until the core has decoded its input.
     pub has_paused_input: AtomicBool,
+    /// Whether the core has work for another section, which starts once no worker is active.
+    pub has_core_backlog: AtomicBool,
+    /// Whether the protocol thread sleeps until a stalled worker releases the lock.
+    pub awaits_release: AtomicBool,
     /// The core's `poll_timeout` at the end of the last section, in microseconds.
     core_deadline: AtomicU64,
     pub open_requests: OpenRequests,
@@ -48,7 +57,6 @@ pub(super) struct RelayState {
     /// What the core's `poll_writable` has returned since its shard last looked.
     pub writable_sessions: Vec<SessionId>,
     pub move_count: u64,
-    pub subscriber_count: usize,
     sessions: FxHashMap<SessionId, Session>,
     id_conflicts: mpsc::Sender<RelayId>,
 }
@@ -63,14 +71,14 @@ pub(super) struct WorkerState {
     pub worker: RelayWorker,
     /// A section must wake the worker if it gives it an earlier deadline.
     pub wakes_at: Timestamp,
-    pub has_paused_sessions: bool,
+    /// Whether it has input that it cannot continue before a section.
+    pub awaits_section: bool,
 }
 
 /// The other end of an [`OpenSession`]. A failed send loses only a notification that nobody awaits.
 struct Session {
     shard: usize,
     is_link: bool,
-    is_subscriber: bool,
     established_sender: Option<oneshot::Sender<EstablishedSession>>,
     closed_sender: oneshot::Sender<(ClosedSession, Connection)>,
     proof_sender: watch::Sender<Vec<u8>>,
@@ -85,24 +93,19 @@ impl SharedState {
     pub fn new(core: RelayCore, core_shard: &Arc<ShardHandle>, id_conflicts: mpsc::Sender<RelayId>) -> Self {
         let (workers, writable_sessions, move_count, sessions) = Default::default();
         let shards = vec![ShardState { handle: core_shard.clone(), session_count: 0 }];
-        let state = RelayState {
-            core,
-            shards,
-            workers,
-            writable_sessions,
-            move_count,
-            subscriber_count: 0,
-            sessions,
-            id_conflicts,
-        };
+        let state =
+            RelayState { core, shards, workers, writable_sessions, move_count, sessions, id_conflicts };
         let (section_duration, has_core_work, has_paused_input, core_deadline, open_requests, protocol_core) =
             Default::default();
+        let (has_core_backlog, awaits_release) = Default::default();
         let (lock, protocol_notifier) = (RelayLock::new(state), core_shard.notifier.clone());
         Self {
             lock,
             section_duration,
             has_core_work,
             has_paused_input,
+            has_core_backlog,
+            awaits_release,
             core_deadline,
             open_requests,
             protocol_core,
@@ -116,6 +119,28 @@ impl SharedState {
         let flag = if has_paused_input { &self.has_paused_input } else { &self.has_core_work };
         if !flag.load(SeqCst) && !flag.swap(true, SeqCst) {
             self.protocol_notifier.notify();
+        }
+    }
+
+    /// Follows a step after which a worker does not need the lock.
+    pub fn handle_idle_worker(&self) {
+        if self.has_core_backlog.load(SeqCst) {
+            self.protocol_notifier.notify();
+        }
+    }
+
+    /// Follows each release of the shared lock.
+    pub fn handle_release(&self) {
+        if self.awaits_release.load(SeqCst) {
+            self.protocol_notifier.notify();
+        }
+    }
+
+    /// Returns how long a worker waits for a section to end before it sleeps. With a backlog, sections are long.
+    pub fn get_spin_duration(&self, cpu: CpuSample) -> Duration {
+        match cpu.is_contended() || self.has_core_backlog.load(Relaxed) {
+            true => MIN_SPIN_DURATION,
+            false => MAX_SPIN_DURATION,
         }
     }
 
@@ -140,12 +165,11 @@ impl SharedState {
             core.handle_worker_requests(start);
         }
         let result = run(&mut state, start);
-        let now = read_clock();
-        state.collect_core_events(now);
-        if state.has_worker_sessions() {
-            self.section_duration.add(now.duration_since(start));
-        }
+        state.collect_core_events(read_clock());
         let notifiers = state.detach_workers();
+        if state.has_worker_sessions() {
+            self.section_duration.add(read_clock().duration_since(start));
+        }
         let has_core_work =
             self.replace_core_deadline(state.core.poll_timeout()) || !state.writable_sessions.is_empty();
         drop(state);
@@ -153,6 +177,7 @@ impl SharedState {
             self.request_section(false);
         }
         notifiers.iter().for_each(|notifier| notifier.notify());
+        self.lock.wake_waiters();
         result
     }
 }
@@ -164,7 +189,7 @@ impl RelayState {
         self.workers.push(Mutex::new(WorkerState {
             worker,
             wakes_at: Timestamp::MAX,
-            has_paused_sessions: false,
+            awaits_section: false,
         }));
         self.shards.push(ShardState { handle, session_count: 0 });
     }
@@ -186,10 +211,7 @@ impl RelayState {
         let (proof_sender, certificate_proofs) = watch::channel(Vec::new());
         let (is_link, established_sender) = (is_relay_link(&options), Some(established_sender));
         let id = self.core.open_session(now, options);
-        self.sessions.insert(
-            id,
-            Session { shard, is_link, is_subscriber: false, established_sender, closed_sender, proof_sender },
-        );
+        self.sessions.insert(id, Session { shard, is_link, established_sender, closed_sender, proof_sender });
         self.core.handle_input(now, id, input);
         self.insert_session(now, id, Socket::new(connection, is_link), shard);
         OpenSession { id, established, closed, certificate_proofs }
@@ -232,14 +254,14 @@ impl RelayState {
         let mut notifiers = Vec::new();
         for (index, ShardState { handle, session_count }) in self.shards.iter().enumerate() {
             let has_work = index.checked_sub(1).is_some_and(|index| {
-                let WorkerState { worker, wakes_at, has_paused_sessions } = self.workers[index].get_mut();
+                let WorkerState { worker, wakes_at, awaits_section } = self.workers[index].get_mut();
                 self.core.detach_worker(worker);
                 worker.poll_timeout() < *wakes_at
-                    || *has_paused_sessions
+                    || *awaits_section
                     || (*session_count > 0 && self.core.has_new_records(worker))
             });
             if has_work || !handle.commands.is_empty() {
-                handle.has_work.store(true, Relaxed);
+                handle.has_work.store(true, SeqCst);
                 notifiers.push(handle.notifier.clone());
             }
         }
@@ -251,8 +273,6 @@ impl RelayState {
         match event {
             SessionEvent::Established { session: id, peer, kind, token_identity, admin_address } => {
                 let session = self.sessions.get_mut(&id).expect(SESSION_EXISTS);
-                session.is_subscriber = kind == PeerKind::Subscriber;
-                self.subscriber_count += usize::from(session.is_subscriber);
                 if kind != PeerKind::Subscriber && !replace(&mut session.is_link, true) {
                     self.shards[session.shard].handle.commands.push(Command::MarkAsLink(id));
                 }
@@ -269,11 +289,9 @@ impl RelayState {
                 final_output,
                 ..
             } => {
-                let Session { shard, is_subscriber, closed_sender, .. } =
-                    self.sessions.remove(&id).expect(SESSION_EXISTS);
+                let Session { shard, closed_sender, .. } = self.sessions.remove(&id).expect(SESSION_EXISTS);
                 let close = Box::new(ClosedSession { peer, token_identity, reason, is_remote, final_output });
                 self.shards[shard].session_count -= 1;
-                self.subscriber_count -= usize::from(is_subscriber);
                 self.shards[shard].handle.commands.push(Command::Close(id, close, closed_sender));
             }
             SessionEvent::CertificateReceived { session: id, proof } => {

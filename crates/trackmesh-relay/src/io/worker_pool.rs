@@ -3,9 +3,10 @@
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use trackmesh_proto::Timestamp;
 use trackmesh_service::log_limited;
 use trackmesh_transport::{get_current_core, read_thread_cpu_time};
@@ -36,11 +37,11 @@ pub(super) struct WorkerPool {
     balancer: Balancer,
     /// The workers of the protocol thread. They exist once any other does.
     pub local_workers: Vec<Worker>,
+    /// Those of the other threads.
+    remote_workers: Vec<Arc<Mutex<Worker>>>,
     pub shards: Vec<Arc<ShardHandle>>,
     /// For each shard, as of the last section.
     session_counts: Vec<usize>,
-    record_duration: Duration,
-    subscriber_count: usize,
     next_sample_at: Timestamp,
     next_review_at: Timestamp,
 }
@@ -53,10 +54,9 @@ impl WorkerPool {
         Self {
             balancer,
             local_workers,
+            remote_workers: Vec::new(),
             shards: vec![core_shard],
             session_counts,
-            record_duration: Duration::ZERO,
-            subscriber_count: 0,
             next_sample_at,
             next_review_at,
         }
@@ -68,10 +68,25 @@ impl WorkerPool {
             || self.session_counts.iter().skip(SUPPLIER_SHARD).any(|count| *count > 0)
     }
 
-    /// Returns whether a section would delay no worker.
-    pub fn is_idle(&self) -> bool {
-        self.local_workers.iter().all(|worker| !worker.shard.has_endpoint_work())
-            && self.shards.iter().skip(LOCAL_SHARD + 1).all(|shard| shard.notifier.is_sleeping())
+    /// Returns whether a section would stop a worker that is running. One that has no processor core loses nothing.
+    pub fn has_active_worker(&self, now: Timestamp) -> bool {
+        let min_time = now.as_micros().saturating_sub(STALLED_STEP_MICROS);
+        let is_active = |shard: &Arc<ShardHandle>| {
+            shard.active_at.load(SeqCst).max(shard.step_started_at.load(Relaxed)) > min_time
+        };
+        self.local_workers.iter().any(|worker| worker.shard.has_endpoint_work())
+            || self.shards.iter().skip(LOCAL_SHARD + 1).any(is_active)
+    }
+
+    /// Runs a round of each worker that needs the lock while its thread sleeps, or waits for a processor core.
+    pub fn run_late_workers(&self, shared: &SharedState, defers_writes: bool) {
+        for (worker, shard) in self.remote_workers.iter().zip(self.shards.iter().skip(LOCAL_SHARD + 1)) {
+            if shard.has_work.load(SeqCst)
+                && worker.try_lock().map(|mut worker| worker.take_turn(shared, defers_writes)).is_some()
+            {
+                shard.notifier.notify();
+            }
+        }
     }
 
     /// Returns whether a worker holds the lock in a step that is long, or that has been preempted.
@@ -104,8 +119,6 @@ impl WorkerPool {
     }
 
     pub fn count_sessions(&mut self, state: &RelayState) {
-        self.record_duration = state.core.estimate_record_output_time();
-        self.subscriber_count = state.subscriber_count;
         self.session_counts.clear();
         self.session_counts.extend(state.shards.iter().map(|shard| shard.session_count));
     }
@@ -127,7 +140,6 @@ impl WorkerPool {
             backlog_duration: Duration::from_micros(shard.backlog_micros.load(Relaxed)),
         }));
         workers.resize(workers.len().max(LOCAL_SHARD + 1), WorkerSample::default());
-        let core_duration = workers[CORE_SHARD].busy_duration;
         let serial_duration = workers.drain(..LOCAL_SHARD).map(|shard| shard.busy_duration).sum::<Duration>();
         let serial_duration = serial_duration.saturating_sub(core_output_duration);
         workers[0].busy_duration += core_output_duration;
@@ -136,16 +148,7 @@ impl WorkerPool {
         let (protocol_cpu_duration, lock_wait) = (read_thread_cpu_time(), shared.lock.shared_wait.get());
         self.balancer.add_sample(
             now,
-            LoadSample {
-                core_duration,
-                record_duration: self.record_duration,
-                subscriber_count: self.subscriber_count,
-                serial_duration,
-                protocol_cpu_duration,
-                lock_wait,
-                workers,
-                is_moving,
-            },
+            LoadSample { serial_duration, protocol_cpu_duration, lock_wait, workers, is_moving },
         );
         if let Err(error) = self.start_workers(shared, poller) {
             log_limited!(warn, 1, %error, "cannot start a worker thread");
@@ -173,7 +176,7 @@ impl WorkerPool {
             // The new thread must not get the lock before its worker exists.
             let state = shared.lock.lock_exclusive();
             match own_poller {
-                Some(poller) => worker.spawn(poller, shared.clone())?,
+                Some(poller) => self.remote_workers.push(worker.spawn(poller, shared.clone())?),
                 None => self.local_workers.push(worker),
             }
             shared.run_section(state, |state, now| {

@@ -76,6 +76,12 @@ impl RelayCore {
         }
     }
 
+    /// Decodes one work budget of the input that workers have left to the core, and returns whether more may be left.
+    /// The timers do that too, but they wait until every thread has read its sockets, and share their time.
+    pub fn decode_waiting_input(&mut self, now: Timestamp) -> bool {
+        self.0.decode_waiting_input(now)
+    }
+
     /// Returns its sessions to `worker`, with the commands that the section has produced.
     pub fn detach_worker(&mut self, worker: &mut RelayWorker) {
         if self.0.role.forwarder.get_fan_out().are_workers_attached() {

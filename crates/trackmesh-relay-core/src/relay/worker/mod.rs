@@ -34,6 +34,17 @@ pub struct WorkerTurn<'a>(Engine<WorkerRole<'a>>);
 
 implement_endpoint!(WorkerTurn<'_>);
 
+/// The core needs 1 to 2 ms for this many cold joins.
+const MAX_REQUEST_COUNT: usize = 96;
+
+impl WorkerTurn<'_> {
+    /// Returns whether the driver should pass no more input before the next exclusive section. New edits would otherwise
+    /// take the time in which the core completes the earlier ones.
+    pub fn is_core_behind(&self) -> bool {
+        self.0.role.count_requests() >= MAX_REQUEST_COUNT
+    }
+}
+
 const IS_DETACHED: &str = "the worker is detached";
 const IS_NOT_RUNNING: &str = "no call of `run` has panicked";
 

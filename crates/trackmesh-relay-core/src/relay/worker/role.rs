@@ -45,6 +45,10 @@ impl<'a> WorkerRole<'a> {
         self.shard.read_feed(context, self.inbound_state);
     }
 
+    pub fn count_requests(&self) -> usize {
+        self.shard.count_requests()
+    }
+
     fn handle_new_requests(&mut self, context: &mut Context, slot: Slot, start: usize) {
         self.shard.handle_new_requests(slot, start, |responder, request| {
             self.relay.forwarder.handle_shared_request(context, responder, request)

@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::mem::replace;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ use trackmesh_transport::Connection;
 pub(super) use self::moves::{MoveOrder, Selection};
 pub(super) use self::round::MAX_BARRIER_AGE;
 use self::round::Phase;
+pub(super) use self::sockets::Deferral;
 use self::timer_pacer::TimerPacer;
 use super::ClosedSession;
 use super::lock::DurationCounter;
@@ -57,10 +59,12 @@ pub(super) struct ShardHandle {
     pub commands: SegQueue<Command>,
     /// That of the shard's thread.
     pub notifier: Arc<Notifier>,
-    /// Whether a section has left work for the shard's worker.
+    /// Whether the shard's worker needs the lock, for work that a section has left or that it could not start.
     pub has_work: AtomicBool,
     /// While its worker holds the lock: when the current step started, in microseconds. Otherwise 0.
     pub step_started_at: AtomicU64,
+    /// While its thread is awake and needs the lock again: when that last showed progress, in microseconds. Otherwise 0.
+    pub active_at: AtomicU64,
     /// An estimate of the time that one batch for each queued session takes.
     pub backlog_micros: AtomicU64,
     /// The time that its thread has spent on it.
@@ -69,6 +73,12 @@ pub(super) struct ShardHandle {
     barrier_micros: AtomicU64,
     /// The orders that [`Self::order_move`] has sent, and that are not complete.
     pending_order_count: AtomicUsize,
+}
+
+impl ShardHandle {
+    pub fn set_active(&self, now: Option<Timestamp>) {
+        self.active_at.store(now.map_or(0, Timestamp::as_micros), SeqCst);
+    }
 }
 
 /// A connection with the state that moves between shards with it.
@@ -158,6 +168,8 @@ pub(super) struct Shard {
     unwritten_output: VecDeque<MessageBatch<SessionId>>,
     free_output: Vec<MessageBatch<SessionId>>,
     paused_sessions: VecDeque<SessionId>,
+    /// Whether the endpoint takes no more of `input` before the next section.
+    is_input_refused: bool,
     phase: Phase,
     timer_pacer: TimerPacer,
     /// The time and the batches that the current phase has taken.
@@ -193,6 +205,7 @@ impl Shard {
                 notifier,
                 has_work,
                 step_started_at: AtomicU64::new(0),
+                active_at: AtomicU64::new(0),
                 backlog_micros: AtomicU64::new(0),
                 barrier_micros: AtomicU64::new(0),
                 busy_duration,
@@ -207,6 +220,7 @@ impl Shard {
             unwritten_output: VecDeque::new(),
             free_output: Vec::new(),
             paused_sessions,
+            is_input_refused: false,
             phase: Phase::Read,
             timer_pacer: TimerPacer::default(),
             phase_duration: Duration::ZERO,
@@ -229,7 +243,8 @@ impl Shard {
 
     /// Returns whether [`Self::run_endpoint`] has work besides the timers.
     pub fn has_endpoint_work(&self) -> bool {
-        !self.input.is_empty() || self.has_backlog() || !self.unwritten_output.is_empty()
+        !self.output_queue.is_empty()
+            || (!self.is_input_refused && (!self.input.is_empty() || !self.may_read()))
     }
 
     /// Returns whether waiting for more work would not let [`Self::run_endpoint`] do more in one call.
@@ -241,7 +256,13 @@ impl Shard {
         !self.unwritten_output.is_empty()
     }
 
-    pub fn has_paused_sessions(&self) -> bool {
-        !self.paused_sessions.is_empty()
+    /// Returns whether the round has further output to build, and room for it.
+    pub fn is_building_output(&self) -> bool {
+        self.phase == Phase::Output && self.has_output_capacity()
+    }
+
+    /// Returns whether some input waits until the core has done its part.
+    pub fn has_paused_input(&self) -> bool {
+        self.is_input_refused || !self.paused_sessions.is_empty()
     }
 }

@@ -89,7 +89,7 @@ impl Shard {
 
     /// Returns when [`Self::move_sessions`] is next due.
     pub fn get_move_time(&self, shared: &SharedState) -> Timestamp {
-        if self.moves.is_empty() {
+        if self.moves.is_empty() || !self.input.is_empty() {
             return Timestamp::MAX;
         }
         let (end, duration) = *shared.last_move_section.lock();
@@ -99,7 +99,7 @@ impl Shard {
 
     /// Runs a section of moves if one is due, and the endpoint has had all input. Call it after [`Self::write_output`].
     pub fn move_sessions(&mut self, shared: &SharedState) {
-        if self.moves.is_empty() || !self.input.is_empty() || read_clock() < self.get_move_time(shared) {
+        if read_clock() < self.get_move_time(shared) {
             return;
         }
         self.write_batches(read_clock(), 0);
@@ -147,7 +147,7 @@ mod tests {
 
     use super::*;
     use crate::io::poller::Poller;
-    use crate::io::shard::Socket;
+    use crate::io::shard::{Deferral, Socket};
 
     /// Under overload, sessions that kept moving would never reach the front of a queue.
     #[test]
@@ -173,7 +173,7 @@ mod tests {
         assert_eq!(count_selected(&mut shard), 0);
         while shard.has_endpoint_work() {
             shard.run_endpoint(&mut core, |_| false);
-            shard.write_output(false);
+            shard.write_output(Deferral::None);
         }
         assert_eq!(count_selected(&mut shard), 10);
         shard.handle.commands.push(Command::CancelMoves);

@@ -4,7 +4,9 @@ use std::mem::replace;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use trackmesh_proto::{CloseCode, CloseReason, Endpoint, OutputStatus, SessionId, Timestamp};
+use trackmesh_proto::{
+    CloseCode, CloseReason, Endpoint, OutputStatus, RelayCore, SessionId, Timestamp, WorkerTurn,
+};
 use trackmesh_transport::read_clock;
 
 use super::{Input, Shard};
@@ -32,9 +34,29 @@ pub(super) enum Phase {
     Output,
 }
 
+/// The core or a worker.
+pub trait ShardEndpoint: Endpoint {
+    /// Returns false while further input should wait in the kernel.
+    fn accepts_input(&self) -> bool {
+        true
+    }
+}
+
+impl ShardEndpoint for RelayCore {}
+
+impl ShardEndpoint for WorkerTurn<'_> {
+    fn accepts_input(&self) -> bool {
+        !self.is_core_behind()
+    }
+}
+
 impl Shard {
     /// Continues the round until it has built some output, or `should_yield` returns true after a step.
-    pub fn run_endpoint(&mut self, endpoint: &mut impl Endpoint, should_yield: impl Fn(Timestamp) -> bool) {
+    pub fn run_endpoint(
+        &mut self,
+        endpoint: &mut impl ShardEndpoint,
+        should_yield: impl Fn(Timestamp) -> bool,
+    ) {
         let mut now = read_clock();
         if self.phase == Phase::Read {
             self.start_phase(Phase::Input);
@@ -47,7 +69,10 @@ impl Shard {
             self.collect_writable_sessions(now, endpoint);
             match self.phase {
                 Phase::Read | Phase::Input => {
-                    if self.phase_duration >= MAX_PHASE_DURATION || !self.pass_input(now, endpoint) {
+                    if self.phase_duration >= MAX_PHASE_DURATION
+                        || !endpoint.accepts_input()
+                        || !self.pass_input(now, endpoint)
+                    {
                         self.start_phase(Phase::Timers);
                         continue;
                     }
@@ -75,6 +100,7 @@ impl Shard {
         }
         self.collect_writable_sessions(now, endpoint);
         self.resume_paused_sessions(endpoint);
+        self.is_input_refused = !self.input.is_empty() && !endpoint.accepts_input();
     }
 
     /// Follows writes that took `duration`, and ends the round if it has no output or time left.

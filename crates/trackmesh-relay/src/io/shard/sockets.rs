@@ -23,6 +23,15 @@ const MAX_UNWRITTEN_CALL_COUNT: usize = 4;
 const COMMANDS_PER_CALL: usize = 256;
 const BARRIER_INTERVAL: Duration = Duration::from_millis(25);
 
+/// How much output stays unwritten, so that the shard's thread has work during the next exclusive section.
+#[derive(Clone, Copy)]
+pub enum Deferral {
+    None,
+    /// That of the last few calls, if further output is queued.
+    Some,
+    All,
+}
+
 impl ShardHandle {
     /// Returns whether its endpoint has had the input that was readable shortly before `time`.
     pub fn has_read_input(&self, time: Timestamp) -> bool {
@@ -70,16 +79,22 @@ impl Shard {
         self.phase == Phase::Read && !self.input.has_reached(READS_PER_ROUND, INPUT_BYTES_PER_ROUND)
     }
 
-    /// Call it after each [`Self::run_endpoint`]. If it `may_defer`, a shard with further output keeps some unwritten, so
-    /// that its thread has work during the next exclusive section.
-    pub fn write_output(&mut self, may_defer: bool) {
+    pub(super) fn has_output_capacity(&self) -> bool {
+        self.unwritten_output.len() < MAX_UNWRITTEN_CALL_COUNT
+    }
+
+    /// Call it after each [`Self::run_endpoint`].
+    pub fn write_output(&mut self, deferral: Deferral) {
         if !self.output.is_empty() {
             let free_output = self.free_output.pop().unwrap_or_default();
             self.unwritten_output.push_back(std::mem::replace(&mut self.output, free_output));
         }
         let start = read_clock();
-        let kept_count =
-            if may_defer && !self.output_queue.is_empty() { MAX_UNWRITTEN_CALL_COUNT } else { 0 };
+        let kept_count = match deferral {
+            Deferral::Some if !self.output_queue.is_empty() => MAX_UNWRITTEN_CALL_COUNT,
+            Deferral::Some | Deferral::None => 0,
+            Deferral::All => usize::MAX,
+        };
         self.write_batches(start, kept_count);
         self.finish_output(read_clock().duration_since(start));
     }
