@@ -22,8 +22,8 @@ pub const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 /// How often a move that waits for the end of the demand is tried again.
 const DEMAND_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Moves away from a working upstream are spread over this many batches.
-const REBALANCE_BATCH_COUNT: u64 = 8;
-const REBALANCE_BATCH_INTERVAL: Duration = Duration::from_millis(125);
+const REBALANCE_BATCH_COUNT: u64 = 36;
+const REBALANCE_BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// Outlasts every stale path, which could form a loop once the feasible cost is forgotten (R3).
 /// `retention` applies if it is longer, because it exceeds the life of a stalled session (L4).
 pub const FORGET_DELAY: Duration = Duration::from_secs(60);
@@ -58,6 +58,11 @@ impl Router {
         let changed_at =
             self.origins.find(origin).and_then(|index| self.origins[index].feasibility_changed_at);
         changed_at.is_none_or(|time| now >= time + self.timers.retention)
+    }
+
+    /// Returns false once `session` has closed.
+    pub fn has_neighbour(&self, session: SessionId) -> bool {
+        self.neighbours.find(session).is_some()
     }
 
     /// Keeps interest on working upstreams until `deadline`, where the neighbour of `session` is the next hop.

@@ -101,3 +101,89 @@ fn watcher_keeps_live_tracks_while_a_slow_listing_advances() {
         },
     );
 }
+
+const SPARSE_ORIGIN_COUNT: usize = 40;
+const SPARSE_TRACK_COUNT: usize = 200;
+
+/// A diamond with an origin for each of many prefixes. A recorder takes all, and each track has had one frame.
+struct SparseMesh {
+    primary: NodeId,
+    backup: NodeId,
+    edge: NodeId,
+    recorder: NodeId,
+    publishers: Vec<(NodeId, Vec<TrackHandle>)>,
+}
+
+impl SparseMesh {
+    fn start(world: &mut World) -> Self {
+        let [_, primary, backup, edge] = add_diamond(world);
+        let add_origin = |index| {
+            let origin = world.add_relay(&format!("origin-{index}"));
+            [primary, backup].iter().for_each(|hub| world.add_link(origin, *hub, LinkConfig::default()));
+            let publisher = world.add_publisher(&format!("publisher-{index}"), &[origin]);
+            (publisher, create_idle_tracks(world, publisher, &format!("/league-{index}"), SPARSE_TRACK_COUNT))
+        };
+        let publishers = Vec::from_iter((0..SPARSE_ORIGIN_COUNT).map(add_origin));
+        let recorder = world.add_subscriber("recorder", &[edge]);
+        request_interest(world, recorder, &["/"]);
+        world.run_for(seconds(5));
+        let mesh = Self { primary, backup, edge, recorder, publishers };
+        mesh.write_frames(world);
+        collect_observations(world, seconds(5));
+        mesh
+    }
+
+    fn write_frames(&self, world: &mut World) {
+        for (publisher, tracks) in &self.publishers {
+            world.update_publisher(*publisher, |core, now| {
+                tracks.iter().for_each(|track| core.write_frame(now, *track, true, &[0]).unwrap())
+            });
+        }
+    }
+
+    fn count_moved_routes(&self, world: &World) -> usize {
+        get_session(world, self.edge, self.backup).inbound.route_count as usize
+    }
+}
+
+#[test]
+fn failover_of_sparse_tracks_is_spread_and_loses_nothing() {
+    let world = &mut World::new(1);
+    let mesh = SparseMesh::start(world);
+    world.crash_node(mesh.primary);
+    mesh.write_frames(world);
+    let (mut observations, mut route_counts) = (Vec::new(), vec![0]);
+    for _ in 0..8 {
+        observations.extend(collect_observations(world, millis(100)));
+        route_counts.push(mesh.count_moved_routes(world));
+    }
+    let route_count = SPARSE_ORIGIN_COUNT * SPARSE_TRACK_COUNT;
+    let is_spread = route_counts.windows(2).all(|pair| pair[1] - pair[0] <= route_count / 4);
+    assert!(is_spread && route_counts[8] == route_count, "`route_counts` is {route_counts:?}");
+    observations.extend(collect_observations(world, seconds(3)));
+    let frame_count = count_events(&observations, mesh.recorder, |event| matches!(event, Event::Frame(_)));
+    assert_eq!([frame_count, count_events(&observations, mesh.recorder, |_| true)], [route_count; 2]);
+}
+
+#[test]
+fn running_track_and_join_do_not_wait_for_the_failover_of_sparse_tracks() {
+    run_cases(iproduct!(0..4, [false, true]), |Simulation { world, .. }, &(index, is_join)| {
+        let mesh = SparseMesh::start(world);
+        let (viewer, (publisher, tracks)) =
+            (world.add_subscriber("viewer", &[mesh.edge]), &mesh.publishers[index]);
+        let path = format_track_path(&format!("/league-{index}"), 0);
+        if !is_join {
+            request_interest(world, viewer, &[&path]);
+            run_cameras(world, [*publisher, viewer], &tracks[..1], 200, 3);
+        }
+        collect_observations(world, millis(100));
+        world.crash_node(mesh.primary);
+        collect_observations(world, millis(20));
+        request_interest(world, viewer, &[&path]);
+        world.update_publisher(*publisher, |core, now| core.write_frame(now, tracks[0], true, &[1]))?;
+        let observations = collect_observations(world, millis(60));
+        let is_new_frame = |event: &Event| matches!(event, Event::Frame(frame) if frame.payload[..] == [1]);
+        ensure!(count_events(&observations, viewer, is_new_frame) == 1, "the frame has not arrived");
+        check_at_most("moved routes", mesh.count_moved_routes(world), 2_000)
+    });
+}

@@ -164,7 +164,10 @@ impl Forwarder {
             return;
         }
         match self.find_synced_scopes(context, &key).map(SmallVec::<[Scope; 2]>::from_slice) {
-            Err(awaited_scope) => self.listing_waits.insert(key, awaited_scope),
+            Err(awaited_scope) => {
+                self.failover_pacer.end_delay(context, awaited_scope);
+                self.listing_waits.insert(key, awaited_scope)
+            }
             Ok(_) if key.slot == Slot::LOCAL => {
                 self.events.push_back(ForwarderEvent::WatchSynced(key.prefix))
             }

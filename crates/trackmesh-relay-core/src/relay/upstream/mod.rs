@@ -1,5 +1,6 @@
 //! Which session gets the interest in each origin (R6, R8, D4).
 
+mod pacer;
 mod pauses;
 mod previous;
 mod session_interest;
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+pub(super) use self::pacer::FailoverPacer;
 pub(super) use self::pauses::Pauses;
 pub(super) use self::previous::{CheckResult, PreviousUpstream};
 use self::session_interest::{Mode, SessionInterest};
@@ -137,6 +139,10 @@ impl UpstreamSelector {
 
     pub fn is_previous(&self, scope: Scope, slot: Slot) -> bool {
         self.previous.contains_key(&(scope, slot))
+    }
+
+    pub fn has_handover(&self, scope: Scope) -> bool {
+        self.handovers.contains_key(&scope)
     }
 
     pub fn iter_classes(&self) -> impl Iterator<Item = InterestClass> + use<> {
