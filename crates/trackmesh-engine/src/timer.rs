@@ -34,8 +34,8 @@ pub enum Timer {
     /// The probes that block a subscriber's route changes time out (E9).
     RouteWindow(Slot),
     Handover(Scope),
-    /// The delayed failover of sparse tracks starts (R7).
-    Move(Scope),
+    /// A failover requests further sparse tracks (R7).
+    Pacer,
     PreviousUpstream(Slot, Scope),
     /// The requester has uncovered routes to park.
     Park(Slot),

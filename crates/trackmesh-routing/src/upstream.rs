@@ -60,11 +60,6 @@ impl Router {
         changed_at.is_none_or(|time| now >= time + self.timers.retention)
     }
 
-    /// Returns false once `session` has closed.
-    pub fn has_neighbour(&self, session: SessionId) -> bool {
-        self.neighbours.find(session).is_some()
-    }
-
     /// Keeps interest on working upstreams until `deadline`, where the neighbour of `session` is the next hop.
     pub fn defer_rebalance(&mut self, session: SessionId, deadline: Timestamp) {
         if let Some(neighbour) = self.neighbours.find(session) {

@@ -46,6 +46,12 @@ impl ListingWaits {
         self.awaited_scopes.contains_key(key)
     }
 
+    /// Returns whether some listing waits for `scope`.
+    pub fn has_waits(&self, scope: Scope) -> bool {
+        let start = (scope, ListingKey { prefix: Prefix::root(), slot: Slot(0), scope: Scope::ANY });
+        self.by_awaited_scope.range(start..).next().is_some_and(|wait| wait.0 == scope)
+    }
+
     pub fn remove(&mut self, key: &ListingKey) {
         if let Some((key, awaited_scope)) = self.awaited_scopes.remove_entry(key) {
             self.by_awaited_scope.remove(&(awaited_scope, key));

@@ -47,9 +47,9 @@ impl Forwarder {
         self.inbound_state.upstreams.set_next_hop(context, origin, router.get_upstream(origin));
         for class in self.inbound_state.upstreams.iter_classes() {
             context.budget.spend(Work::Visit, (class != InterestClass::ALL_RECORDS).into());
-            let (scope, target) = (Scope::new(origin, class), self.select_upstream(router, origin, class));
-            let target = self.pace_failover(context, router, scope, target);
-            let InboundState { demand, upstreams, fan_in, .. } = &mut self.inbound_state;
+            let target = self.select_upstream(router, origin, class);
+            let (scope, InboundState { demand, upstreams, fan_in, .. }) =
+                (Scope::new(origin, class), &mut self.inbound_state);
             match (upstreams.get_upstream(scope), target) {
                 (Upstream::Session(old), target @ Upstream::Session(new))
                     if old != new
@@ -88,39 +88,12 @@ impl Forwarder {
         }
     }
 
-    /// Returns `target`, or [`Upstream::Pending`] while the failover of `scope` waits for its turn.
-    fn pace_failover(
-        &mut self,
-        context: &mut Context,
-        router: &Router,
-        scope: Scope,
-        target: Upstream,
-    ) -> Upstream {
-        let InboundState { store, demand, upstreams, .. } = &self.inbound_state;
-        let has_lost_upstream = || match upstreams.get_upstream(scope) {
-            Upstream::Session(session) => !router.has_neighbour(session),
-            upstream => upstream == Upstream::Pending && !upstreams.has_handover(scope),
-        };
-        if matches!(target, Upstream::Session(_))
-            && scope.has_records()
-            && demand.get(scope).len() > 0
-            && has_lost_upstream()
-        {
-            let ids = store.get_index().iter_range(scope, Prefix::root().to_range());
-            let tracks = ids.map(|id| (&store[id], self.fan_out.iter_readers(id).next().is_some()));
-            if self.failover_pacer.delay_scope(context, scope, tracks) {
-                return Upstream::Pending;
-            }
+    /// Handles [`Timer::Pacer`].
+    pub fn request_delayed_prefixes(&mut self, context: &mut Context) {
+        let InboundState { demand, upstreams, .. } = &mut self.inbound_state;
+        while let Some((scope, prefix)) = self.failover_pacer.pop_due_prefix(context) {
+            upstreams.mark_changed(context, demand, scope, &prefix);
         }
-        self.failover_pacer.remove_scope(context, scope);
-        target
-    }
-
-    /// Handles [`Timer::Move`].
-    pub fn start_delayed_failover(&mut self, context: &mut Context, router: &Router, scope: Scope) {
-        context.budget.spend(Work::Change, 3);
-        let origin = scope.get_origin().expect("only the scope of an origin has an upstream");
-        self.follow_router(context, router, origin, None);
     }
 
     pub(super) fn handle_upstream_events(&mut self, context: &mut Context) {

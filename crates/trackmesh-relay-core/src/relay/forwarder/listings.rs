@@ -165,7 +165,7 @@ impl Forwarder {
         }
         match self.find_synced_scopes(context, &key).map(SmallVec::<[Scope; 2]>::from_slice) {
             Err(awaited_scope) => {
-                self.failover_pacer.end_delay(context, awaited_scope);
+                self.failover_pacer.end_delay(context, awaited_scope, &key.prefix);
                 self.listing_waits.insert(key, awaited_scope)
             }
             Ok(_) if key.slot == Slot::LOCAL => {

@@ -20,7 +20,7 @@ use crate::slot::Slot;
 use crate::store::{Append, InboundChunk, TrackId};
 use crate::track_feed::TrackChange;
 use crate::wire::{Pause, RecordKind, Resume, TrackMessage};
-use crate::{Alias, CloseReason, OriginId, Path, Rate, Scope, Seq};
+use crate::{Alias, CloseReason, OriginId, Path, Prefix, Rate, Scope, Seq};
 
 impl Forwarder {
     #[inline]
@@ -339,6 +339,16 @@ impl Forwarder {
             cursors.any(|cursor| cursor.routes.has_live_stream() && cursor.next_seq <= store[id].head_seq)
                 && Chunk::decode_delay(store[id].queue_delay) < max_lag
         };
+        let mut is_delayed = |context: &mut Context, scope: Scope, prefix: &Prefix| {
+            self.failover_pacer.is_active(now)
+                && scope.has_records()
+                && !self.listing_waits.has_waits(scope)
+                && {
+                    let ids = store.get_index().iter_range(scope, prefix.to_range());
+                    let tracks = ids.map(|id| (&store[id], self.fan_out.iter_readers(id).next().is_some()));
+                    self.failover_pacer.delay_prefix(context, (scope, prefix.clone()), tracks)
+                }
+        };
         fan_in[slot].write_edits(
             context,
             store,
@@ -346,7 +356,7 @@ impl Forwarder {
             is_awaited,
             list_shared_paths,
             |context, unanswered_count| {
-                let edit = upstreams.build_edit(context, demand, slot, unanswered_count)?;
+                let edit = upstreams.build_edit(context, demand, slot, unanswered_count, &mut is_delayed)?;
                 Some(attach_parameters(edit, &self.edit_parameters))
             },
         );

@@ -141,10 +141,6 @@ impl UpstreamSelector {
         self.previous.contains_key(&(scope, slot))
     }
 
-    pub fn has_handover(&self, scope: Scope) -> bool {
-        self.handovers.contains_key(&scope)
-    }
-
     pub fn iter_classes(&self) -> impl Iterator<Item = InterestClass> + use<> {
         self.classes.iter()
     }
@@ -234,17 +230,20 @@ impl UpstreamSelector {
     }
 
     /// Builds a session's next edit, which may be empty. A large change waits while the session is congested.
+    /// It omits the additions that `is_delayed` selects, until [`Self::mark_changed`] names them again.
     pub fn build_edit(
         &mut self,
         context: &mut Context,
         demand: &Demand,
         slot: Slot,
         unanswered_count: usize,
+        mut is_delayed: impl FnMut(&mut Context, Scope, &Prefix) -> bool,
     ) -> Option<Edit> {
         let interest = &mut self.interests[slot];
         let mut edit = interest.build_small_edit(context, demand).or_else(|| {
             (!interest.is_congested(unanswered_count)).then(|| interest.build_large_edit(context, demand))?
         })?;
+        interest.omit_additions(&mut edit, |scope, prefix| is_delayed(context, scope, prefix));
         interest.limit_edit(demand, &mut edit);
         self.schedule_refusal(context, slot);
         Some(edit)
@@ -373,7 +372,7 @@ mod tests {
         assert_eq!(selector.upstreams.len(), entry_count + 1);
         assert_eq!(selector.get_upstream(Scope::new(OriginId(3), class)), upstream);
         assert_eq!(
-            selector.build_edit(context, &demand, Slot(0), 0).map(|edit| edit.add),
+            selector.build_edit(context, &demand, Slot(0), 0, |_, _, _| false).map(|edit| edit.add),
             Some(vec![Prefix::root()])
         );
     }

@@ -69,6 +69,18 @@ impl SessionInterest {
         self.max_prefixes = Some(max_prefixes);
     }
 
+    /// Undoes the additions of a finished `edit` that `is_omitted` selects, unless they may replace a prefix (P2).
+    pub(super) fn omit_additions(
+        &mut self,
+        edit: &mut Edit,
+        mut is_omitted: impl FnMut(Scope, &Prefix) -> bool,
+    ) {
+        let (scope, may_omit) = (edit.scope, edit.remove.is_empty());
+        for prefix in edit.add.extract_if(.., |prefix| may_omit && is_omitted(scope, prefix)) {
+            self.requested.update(scope, |requested| requested.remove(&prefix));
+        }
+    }
+
     /// Blocks the newest additions of a finished `edit` that the peer would refuse.
     pub(super) fn limit_edit(&mut self, demand: &Demand, edit: &mut Edit) {
         self.prefix_count -= edit.remove.len();
