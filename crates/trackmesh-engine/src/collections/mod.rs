@@ -12,9 +12,10 @@ pub use self::sharded::{ShardedMap, ShardedTable};
 /// is therefore random too, and must not affect output.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
 
-/// Tables grow by a sixteenth, because doubling would waste up to half the memory of a route.
+/// Large tables grow by a sixteenth, because doubling would waste up to half the memory of a route. Small ones would then
+/// be reallocated at nearly every insertion.
 pub fn compute_growth(length: usize) -> usize {
-    1 + length / 16
+    1 + length / 16 + if length < 5 { 0 } else { (length / 2).min(256) }
 }
 
 /// Reserves capacity for `length` items in total.

@@ -153,8 +153,10 @@ impl Listings {
     pub fn insert_listed_track(&mut self, key: ScopedPrefix, id: TrackId) {
         // A prefix that a partly applied edit removes may be unsynced without a listing.
         let Some(listing) = self.by_prefix.get_mut(&key) else { return self.insert_changed_track(id) };
-        listing.new_tracks.insert(id);
-        self.runnable.insert(key);
+        // A listing with new tracks is runnable already.
+        if listing.new_tracks.insert(id) && listing.new_tracks.len() == 1 {
+            self.runnable.insert(key);
+        }
     }
 
     /// Starts a slice unless one is in progress: some changed tracks, and some of the next listing.
