@@ -34,7 +34,7 @@ pub enum Timer {
     /// The probes that block a subscriber's route changes time out (E9).
     RouteWindow(Slot),
     Handover(Scope),
-    /// A failover requests further sparse tracks (R7).
+    /// A move requests further sparse tracks (R7).
     Pacer,
     PreviousUpstream(Slot, Scope),
     /// The requester has uncovered routes to park.

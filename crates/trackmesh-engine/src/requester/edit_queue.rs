@@ -116,6 +116,11 @@ impl super::Requester {
         self.edits.large_edit_id > Some(self.state.last_edit_id)
     }
 
+    /// Returns when the oldest edit that awaits its marker was sent.
+    pub fn get_oldest_edit_time(&self) -> Option<Timestamp> {
+        self.edits.sent_edits.front().map(|(_, sent_at)| *sent_at)
+    }
+
     /// Sends `cursor` before the next edit, unless too many are waiting.
     pub fn forward_resume_cursor(&mut self, cursor: Resume) {
         if self.edits.forwarded_cursors.len() < MAX_FORWARDED_CURSORS {

@@ -576,7 +576,7 @@ impl Role for Relay {
             Timer::Sweep => self.forwarder.advance_sweep(context),
             Timer::Track(id) => self.forwarder.expire_local_state(context, id),
             Timer::Handover(scope) => self.forwarder.finish_handover(context, scope),
-            Timer::Pacer => self.forwarder.request_delayed_prefixes(context),
+            Timer::Pacer => self.forwarder.request_delayed_prefixes(context, &node.sessions),
             Timer::PreviousUpstream(slot, scope) => {
                 self.forwarder.check_previous_upstream(context, scope, slot)
             }

@@ -23,8 +23,6 @@ impl Forwarder {
         self.inbound_state.upstreams.close_session(context, &self.inbound_state.demand, slot);
         self.handle_upstream_events(context);
         self.refresh_session_routes(context, slot);
-        let route_count = self.inbound_state.fan_in[slot].get_state().count_active_routes();
-        self.failover_pacer.handle_close(context, neighbour.map_or(0, |_| route_count));
         self.inbound_state.fan_in.close_session(slot, neighbour);
     }
 

@@ -10,10 +10,11 @@ use crate::relay::forwarder::Forwarder;
 use crate::relay::forwarder::ForwarderEvent;
 use crate::relay::inbound_state::InboundState;
 use crate::relay::scans::Scan;
-use crate::relay::upstream::UpstreamEvent;
+use crate::relay::upstream::{MAX_MARKER_DELAY, UpstreamEvent};
 use crate::requester::Requester;
 use crate::routing::Router;
 use crate::routing::Upstream;
+use crate::session::SessionTable;
 use crate::slot::Slot;
 use crate::timer::Timer;
 use std::collections::btree_map::Entry;
@@ -89,9 +90,15 @@ impl Forwarder {
     }
 
     /// Handles [`Timer::Pacer`].
-    pub fn request_delayed_prefixes(&mut self, context: &mut Context) {
-        let InboundState { demand, upstreams, .. } = &mut self.inbound_state;
-        while let Some((scope, prefix)) = self.failover_pacer.pop_due_prefix(context) {
+    pub fn request_delayed_prefixes(&mut self, context: &mut Context, sessions: &SessionTable) {
+        let (now, InboundState { demand, upstreams, fan_in, .. }) = (context.now, &mut self.inbound_state);
+        let is_late = |slot: Slot| {
+            let round_trip = sessions[slot].send_window.get_round_trip();
+            fan_in[slot].get_oldest_edit_time().is_some_and(|time| now > time + round_trip + MAX_MARKER_DELAY)
+        };
+        while let Some((scope, prefix)) =
+            self.move_pacer.pop_due_prefix(context, |scope| upstreams.get_slot(scope).is_some_and(is_late))
+        {
             upstreams.mark_changed(context, demand, scope, &prefix);
         }
     }

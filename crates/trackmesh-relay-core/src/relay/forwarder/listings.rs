@@ -8,6 +8,7 @@ use super::{Forwarder, ForwarderEvent};
 use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::client_demand::Expansion;
+use crate::relay::inbound_state::InboundState;
 use crate::relay::listing_waits::ListingKey;
 use crate::responder::TrackProvider;
 use crate::routing::Router;
@@ -165,7 +166,11 @@ impl Forwarder {
         }
         match self.find_synced_scopes(context, &key).map(SmallVec::<[Scope; 2]>::from_slice) {
             Err(awaited_scope) => {
-                self.failover_pacer.end_delay(context, awaited_scope, &key.prefix);
+                let InboundState { demand, upstreams, .. } = &mut self.inbound_state;
+                for prefix in self.move_pacer.release_overlapping(awaited_scope, &key.prefix) {
+                    context.budget.spend(Work::Visit, 1);
+                    upstreams.mark_changed(context, demand, awaited_scope, &prefix);
+                }
                 self.listing_waits.insert(key, awaited_scope)
             }
             Ok(_) if key.slot == Slot::LOCAL => {

@@ -37,7 +37,7 @@ use super::listing_waits::ListingWaits;
 use super::local_tracks::LocalState;
 use super::quotas::Quotas;
 use super::shared_claims::SharedClaims;
-use super::upstream::{FailoverPacer, Pauses, UpstreamSelector};
+use super::upstream::{MovePacer, Pauses, UpstreamSelector};
 use crate::budget::Work;
 use crate::cache::MAX_SEGMENT_BYTES;
 use crate::collections::HashMap;
@@ -63,7 +63,7 @@ pub(super) struct Forwarder {
     quotas: Quotas,
     shared_claims: SharedClaims,
     pauses: Pauses,
-    failover_pacer: FailoverPacer,
+    move_pacer: MovePacer,
     /// The tracks that had readers and only pending routes at their last sweep (D16).
     pending_tracks: BTreeSet<TrackId>,
     /// The last period in which some track was overdue by half a retention (D12).
@@ -130,7 +130,7 @@ impl Forwarder {
         Self {
             shared_claims: SharedClaims::default(),
             pauses: Pauses::default(),
-            failover_pacer: FailoverPacer::default(),
+            move_pacer: MovePacer::default(),
             pending_tracks: BTreeSet::new(),
             lag_period: None,
             progress_times: HashMap::default(),

@@ -340,14 +340,11 @@ impl Forwarder {
                 && Chunk::decode_delay(store[id].queue_delay) < max_lag
         };
         let mut is_delayed = |context: &mut Context, scope: Scope, prefix: &Prefix| {
-            self.failover_pacer.is_active(now)
-                && scope.has_records()
-                && !self.listing_waits.has_waits(scope)
-                && {
-                    let ids = store.get_index().iter_range(scope, prefix.to_range());
-                    let tracks = ids.map(|id| (&store[id], self.fan_out.iter_readers(id).next().is_some()));
-                    self.failover_pacer.delay_prefix(context, (scope, prefix.clone()), tracks)
-                }
+            scope.has_records() && !self.listing_waits.has_waits(scope) && {
+                let ids = store.get_index().iter_range(scope, prefix.to_range());
+                let tracks = ids.map(|id| (&store[id], self.fan_out.iter_readers(id).next().is_some()));
+                self.move_pacer.delay_prefix(context, (scope, prefix.clone()), tracks)
+            }
         };
         fan_in[slot].write_edits(
             context,

@@ -1,9 +1,10 @@
-//! Spreading the failover of sparse tracks over time (R7, `journal/restart-waves.md`).
+//! Spreading the move of sparse tracks over time (R7, `journal/restart-waves.md`).
 //!
 //! A moved route costs the new upstream as much as ten frames. If all neighbours of a crashed hub moved everything at
 //! once, the running tracks and the joins would wait behind routes that have no record to send.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::budget::Work;
@@ -15,30 +16,34 @@ use crate::{Prefix, Scope, Timestamp};
 
 /// A track is sparse if it has at most one record in this time.
 const MIN_SPARSE_INTERVAL: Duration = Duration::from_millis(250);
-/// Moves 10,000 routes within half of the default pending timeout.
+/// Moves 10,000 routes within half of the default period. More routes get less time each.
 const ROUTE_INTERVAL: Duration = Duration::from_micros(75);
 /// This many sparse routes move without a delay.
-const BURST_ROUTE_COUNT: usize = 256;
-/// A prefix with more tracks moves at once, which bounds the work of [`FailoverPacer::delay_prefix`].
+const BURST_ROUTE_COUNT: u32 = 256;
+/// One expiry of the timer releases the routes of this time.
+const STEP_DURATION: Duration = Duration::from_millis(4);
+/// An upstream whose marker takes this much longer than the round trip gets no further sparse routes.
+pub(in crate::relay) const MAX_MARKER_DELAY: Duration = Duration::from_millis(10);
+/// A prefix with more tracks moves at once, which bounds the work of [`MovePacer::delay_prefix`].
 const MAX_PREFIX_TRACK_COUNT: usize = 1024;
+/// The periods that may end within one retention. Upstreams that fail in turn thus starve no track (P1).
+const MAX_PERIOD_COUNT: usize = 3;
 
 type ScopedPrefix = (Scope, Prefix);
 
+/// A period starts with the first delay, and lasts for the pending timeout (E7). No prefix waits beyond its end.
 #[derive(Debug, Default)]
-pub(in crate::relay) struct FailoverPacer {
-    /// The ends of the last two periods, the newest last. Each period starts at the close of an upstream.
-    period_ends: [Option<Timestamp>; 2],
-    /// The sparse routes that have been scheduled in this period.
-    route_count: usize,
-    /// When each of their prefixes may be requested.
-    deadlines: BTreeMap<ScopedPrefix, Timestamp>,
-    /// Those that still wait.
-    queue: BTreeSet<(Timestamp, ScopedPrefix)>,
-}
-
-/// It ends before any route is overdue (E7).
-fn get_period(context: &Context) -> Duration {
-    context.timers.get_pending_timeout() / 2
+pub(in crate::relay) struct MovePacer {
+    /// The newest is the last.
+    period_ends: [Option<Timestamp>; MAX_PERIOD_COUNT],
+    /// The routes that have been delayed in this period.
+    route_count: u32,
+    /// When every route that has moved has had its interval.
+    idle_at: Timestamp,
+    /// The delayed prefixes, each with its routes. The front is released first.
+    queue: VecDeque<(ScopedPrefix, u32)>,
+    /// Whether each of those still waits. A released one leaves with its request.
+    states: BTreeMap<ScopedPrefix, bool>,
 }
 
 fn is_sparse(track: &Track, now: Timestamp) -> bool {
@@ -46,26 +51,7 @@ fn is_sparse(track: &Track, now: Timestamp) -> bool {
         && u128::from(track.head_seq.0) * MIN_SPARSE_INTERVAL.as_micros() <= track.get_age(now).as_micros()
 }
 
-impl FailoverPacer {
-    /// Follows the close of a session that has supplied `route_count` routes. Only two periods end within one retention,
-    /// so upstreams that fail in turn starve no track (P1).
-    pub fn handle_close(&mut self, context: &mut Context, route_count: usize) {
-        let [older_end, newer_end] = self.period_ends;
-        if route_count > BURST_ROUTE_COUNT
-            && self.deadlines.is_empty()
-            && !self.is_active(context.now)
-            && older_end.is_none_or(|end| context.now >= end + context.timers.retention)
-        {
-            (self.period_ends, self.route_count) = ([newer_end, Some(context.now + get_period(context))], 0);
-        }
-    }
-
-    /// Returns false if [`Self::delay_prefix`] must not be called.
-    #[inline]
-    pub fn is_active(&self, now: Timestamp) -> bool {
-        Some(now) < self.period_ends[1]
-    }
-
+impl MovePacer {
     /// Returns whether the request for a prefix must wait until [`Self::pop_due_prefix`] returns it.
     /// `tracks` has each of its tracks, with whether that has a reader.
     pub fn delay_prefix<'a>(
@@ -74,63 +60,84 @@ impl FailoverPacer {
         key: ScopedPrefix,
         tracks: impl Iterator<Item = (&'a Track, bool)>,
     ) -> bool {
-        context.budget.spend(Work::Visit, 2);
-        if let Some(deadline) = self.deadlines.get(&key) {
-            return context.now < *deadline;
+        if let Entry::Occupied(entry) = self.states.entry(key.clone()) {
+            return *entry.get() || entry.remove();
         }
-        let mut route_count = 0;
+        let (now, mut route_count) = (context.now, 0);
         for (index, (track, has_reader)) in tracks.enumerate() {
             context.budget.spend(Work::Read, 4);
-            if index == MAX_PREFIX_TRACK_COUNT || has_reader && !is_sparse(track, context.now) {
+            if index == MAX_PREFIX_TRACK_COUNT || has_reader && !is_sparse(track, now) {
                 return false;
             }
-            route_count += usize::from(has_reader);
+            route_count += u32::from(has_reader);
         }
-        let (period, earlier_count) =
-            (get_period(context), self.route_count.saturating_sub(BURST_ROUTE_COUNT));
-        self.route_count += route_count;
-        // Further routes share the same period, so that they do not all move at its end.
-        let offset = (ROUTE_INTERVAL.as_micros() * earlier_count as u128) % period.as_micros();
-        let end = self.period_ends[1].expect("the pacer is active");
-        let deadline = end.saturating_sub(period - Duration::from_micros(offset as u64));
-        let is_delayed = route_count > 0 && context.now < deadline;
-        if is_delayed {
-            self.deadlines.insert(key.clone(), deadline);
-            self.queue.insert((deadline, key));
-            context.timer_table.set_if_earlier(Timer::Pacer, deadline);
+        if route_count == 0
+            || self.queue.is_empty() && self.idle_at <= now + ROUTE_INTERVAL * BURST_ROUTE_COUNT
+        {
+            self.idle_at = self.idle_at.max(now) + ROUTE_INTERVAL * route_count;
+            return false;
         }
-        is_delayed
+        if now >= self.get_period_end() {
+            if !self.queue.is_empty()
+                || self.period_ends[0].is_some_and(|end| now < end + context.timers.retention)
+            {
+                return false;
+            }
+            (self.period_ends[0], self.route_count) = (Some(now + context.timers.get_pending_timeout()), 0);
+            self.period_ends.rotate_left(1);
+        }
+        context.budget.spend(Work::Visit, 2);
+        self.route_count = self.route_count.saturating_add(route_count);
+        self.states.insert(key.clone(), true);
+        self.queue.push_back((key, route_count));
+        context.timer_table.set_if_earlier(Timer::Pacer, now + STEP_DURATION);
+        true
     }
 
-    /// Ends the delay of the prefixes that overlap `prefix`, because a join waits for them.
-    pub fn end_delay(&mut self, context: &mut Context, scope: Scope, prefix: &Prefix) {
+    fn get_period_end(&self) -> Timestamp {
+        self.period_ends[MAX_PERIOD_COUNT - 1].unwrap_or_default()
+    }
+
+    /// Releases and returns the delayed prefixes that overlap `prefix`, because a join waits for them.
+    pub fn release_overlapping(&mut self, scope: Scope, prefix: &Prefix) -> Vec<Prefix> {
         if self.queue.is_empty() {
-            return;
+            return Vec::new();
         }
-        let candidates = self.deadlines.range_mut(..(scope, prefix.to_upper_bound())).rev();
-        for (key, deadline) in candidates.take_while(|(key, _)| key.0 == scope && key.1.overlaps(prefix)) {
-            context.budget.spend(Work::Visit, 1);
-            if context.now < *deadline {
-                self.queue.remove(&(std::mem::replace(deadline, context.now), key.clone()));
-                self.queue.insert((context.now, key.clone()));
-                context.schedule_work(Timer::Pacer);
-            }
-        }
+        let candidates = self.states.range_mut(..(scope, prefix.to_upper_bound())).rev();
+        let entries = candidates.take_while(|(key, _)| key.0 == scope && key.1.overlaps(prefix));
+        entries.filter_map(|(key, is_waiting)| std::mem::take(is_waiting).then(|| key.1.clone())).collect()
     }
 
-    /// Handles [`Timer::Pacer`], until it returns `None`.
-    pub fn pop_due_prefix(&mut self, context: &mut Context) -> Option<ScopedPrefix> {
-        match self.queue.first().map(|entry| entry.0) {
-            Some(deadline) if deadline <= context.now && context.budget.has_capacity() => {
-                context.budget.spend(Work::Visit, 2);
-                return self.queue.pop_first().map(|entry| entry.1);
+    /// Handles [`Timer::Pacer`], until it returns `None`. `is_late` tests a scope's upstream for [`MAX_MARKER_DELAY`].
+    pub fn pop_due_prefix(
+        &mut self,
+        context: &mut Context,
+        is_late: impl Fn(Scope) -> bool,
+    ) -> Option<ScopedPrefix> {
+        let (now, period) = (context.now, context.timers.get_pending_timeout());
+        while let Some((key, route_count)) = self.queue.front() {
+            if !context.budget.has_capacity() {
+                context.schedule_work(Timer::Pacer);
+                return None;
             }
-            Some(deadline) => context.timer_table.set(Timer::Pacer, deadline.max(context.now)),
-            None => match self.period_ends[1].filter(|end| context.now < *end) {
-                Some(end) => context.timer_table.set(Timer::Pacer, end),
-                None => context.free_in_slices(std::mem::take(&mut self.deadlines).into_iter()),
-            },
+            if now < self.get_period_end() && (self.idle_at > now + STEP_DURATION || is_late(key.0)) {
+                context.start_timer(Timer::Pacer, STEP_DURATION);
+                return None;
+            }
+            context.budget.spend(Work::Visit, 2);
+            let duration = ROUTE_INTERVAL.min(period / 2 / self.route_count) * *route_count;
+            let (key, _) = self.queue.pop_front()?;
+            if self.states.get_mut(&key).is_some_and(std::mem::take) {
+                self.idle_at = (self.idle_at.max(now) + duration).min(self.get_period_end());
+                return Some(key);
+            }
         }
+        // A released prefix stays if the demand for it has ended.
+        match self.get_period_end() + period {
+            deadline if now < deadline => context.timer_table.set(Timer::Pacer, deadline),
+            _ => context.free_in_slices(std::mem::take(&mut self.states).into_keys()),
+        }
+        self.queue = VecDeque::new();
         None
     }
 }
