@@ -332,6 +332,11 @@ impl Responder {
         self.is_drained && self.fetches.len() == 0 && !self.has_route_changes()
     }
 
+    /// Returns whether records wait because the last batch was full, and not only for the next one.
+    pub fn has_record_backlog(&self) -> bool {
+        !self.is_drained && self.has_queued_records()
+    }
+
     /// Returns whether no cursor or fetch lacks a record of which it has been told.
     #[inline]
     pub fn has_sent_all_records(&self) -> bool {

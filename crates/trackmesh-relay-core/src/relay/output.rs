@@ -30,7 +30,7 @@ impl Relay {
         }
         // `GRANT` and `ROUTING` are outside the share, because a route change must not overtake them.
         let (has_records, is_local) = (
-            self.forwarder.get_fan_out()[slot].has_queued_records(),
+            self.forwarder.get_fan_out()[slot].has_record_backlog(),
             node.sessions.find_worker(slot).is_none(),
         );
         let session = &mut node.sessions[slot];
