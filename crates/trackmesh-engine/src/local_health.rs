@@ -53,6 +53,8 @@ pub struct LocalHealth {
     /// The latest periods in which a timer was overdue, oldest first.
     pauses: VecDeque<Range<Timestamp>>,
     cpu_load: CpuLoad,
+    /// The end of the last sample in which the thread was runnable for [`MIN_BUSY_PERCENT`].
+    busy_at: Option<Timestamp>,
 }
 
 impl LocalHealth {
@@ -64,6 +66,14 @@ impl LocalHealth {
 
     pub fn set_cpu_load(&mut self, load: CpuLoad) {
         self.cpu_load = load;
+        if 100.0 * (load.run_ratio + load.wait_ratio) >= f32::from(MIN_BUSY_PERCENT) {
+            self.busy_at = Some(load.sampled_at);
+        }
+    }
+
+    /// Returns whether some sample has ended since `start`, and the thread has slept for most of each.
+    pub fn has_mostly_slept_since(&self, start: Timestamp) -> bool {
+        self.cpu_load.sampled_at > start && self.busy_at < Some(start)
     }
 
     /// Combines the last sample with the recent pauses, which the kernel does not count as waiting.

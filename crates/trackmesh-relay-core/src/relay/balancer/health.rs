@@ -81,7 +81,10 @@ impl Relay {
             |session: &&SessionId| fan_out[(**session).into()].get_state().count_active_routes() > 0;
         // A relay that does not run, although it is not saturated, has no capacity for its readers to divide.
         let is_saturated = context.local_health.has_shortage_since(now.saturating_sub(SAMPLE_DURATION));
-        let is_shared_bottleneck = match is_saturated {
+        // One that waits for a core, but mostly sleeps and delays no reader, would only postpone their return (R7).
+        let has_spare_time = lagging_readers.is_empty()
+            && context.local_health.has_mostly_slept_since(now.saturating_sub(2 * SAMPLE_DURATION));
+        let is_shared_bottleneck = match is_saturated && !has_spare_time {
             true => self.neighbours.values().filter(is_reader).count() >= MIN_SHARING_READERS,
             false => !is_short_of_cpu && now < balancer.uplink_full_until,
         };
