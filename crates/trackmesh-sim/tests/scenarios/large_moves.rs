@@ -187,3 +187,16 @@ fn running_track_and_join_do_not_wait_for_the_failover_of_sparse_tracks() {
         check_at_most("moved routes", mesh.count_moved_routes(world), 2_000)
     });
 }
+
+#[test]
+fn sparse_tracks_wait_for_a_late_upstream_until_their_routes_are_overdue() {
+    let world = &mut World::new(1);
+    let mesh = SparseMesh::start(world);
+    let count_cursors = |world: &World| world.get_metrics(mesh.edge).counters["resume_cursors_sent"] as usize;
+    world.update_link(mesh.edge, mesh.backup, |link| link.delay = millis(200));
+    world.crash_node(mesh.primary);
+    world.run_for(millis(1_400));
+    assert_at_most("resume cursors", count_cursors(world), 3_000);
+    world.run_for(millis(200));
+    assert_eq!(count_cursors(world), SPARSE_ORIGIN_COUNT * SPARSE_TRACK_COUNT);
+}
