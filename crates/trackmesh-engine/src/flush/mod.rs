@@ -23,9 +23,7 @@ const MAX_SUBSCRIBER_DELAY: Duration = Duration::from_millis(40);
 const WRITE_INTERVAL: Duration = Duration::from_micros(40);
 /// The links of a loaded relay, and the subscribers of a busy host, wait this long for each: 5,000 writes a second.
 const LOADED_WRITE_INTERVAL: Duration = Duration::from_micros(200);
-/// A relay with more links counts as part of a large mesh.
-const MAX_SMALL_MESH_LINKS: usize = 8;
-/// The links of a loaded relay with more wait for longer than [`LINK_DELAY`], and it may ask for batching.
+/// A relay with more links is a hub of a large mesh. Under load they wait for longer than [`LINK_DELAY`].
 pub const MAX_UNBATCHED_LINKS: usize = (LINK_DELAY.as_micros() / LOADED_WRITE_INTERVAL.as_micros()) as usize;
 /// While a relay batches, up to this many waiting subscribers are written together. More are spread over their delay.
 const MAX_SHARED_FLUSH_LENGTH: usize = 2 * BATCH_LENGTH;
@@ -201,7 +199,7 @@ impl FlushQueue {
 
     /// The counts are those of the whole relay.
     pub fn set_cpu_load(&mut self, load: CpuLoad, link_count: usize, session_count: usize) {
-        self.budget.is_in_large_mesh = link_count > MAX_SMALL_MESH_LINKS || self.is_batching();
+        self.budget.is_in_large_mesh = link_count > MAX_UNBATCHED_LINKS || self.is_batching();
         self.is_crowded = session_count > MAX_UNCROWDED_SESSIONS;
         self.budget.handle_cpu_load(load);
         self.hub_delay = (LOADED_WRITE_INTERVAL * link_count as u32).mul_f32(self.budget.get_load());

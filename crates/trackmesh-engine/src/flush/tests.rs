@@ -88,7 +88,7 @@ fn small_frames_beyond_the_budget_wait_until_they_fill_a_packet() {
 
 #[test]
 fn busy_thread_or_host_spreads_few_writes_over_the_longest_delay() {
-    for (run_ratio, host_busy_ratio, link_count) in [(0.89, 0.0, 0), (0.05, 0.35, 9)] {
+    for (run_ratio, host_busy_ratio, link_count) in [(0.89, 0.0, 0), (0.05, 0.35, 81)] {
         let mut driver = Driver::new(4_000, false);
         (0..link_count).for_each(|index| driver.queue.open_session(Slot(4_000 + index), true));
         driver.add_samples(3, run_ratio, host_busy_ratio);
