@@ -200,7 +200,9 @@ impl Relay {
             // A drain waits for each peer's `ACK`.
             _ if matches!(self.phase, Phase::Draining(..)) => HeartbeatNeed::Failover,
             PeerKind::Subscriber if responder.get_state().get_interest().is_empty() => HeartbeatNeed::Idle,
-            PeerKind::Subscriber if node.sessions.is_dense() => HeartbeatNeed::Cleanup,
+            PeerKind::Subscriber if node.sessions.is_dense() || !self.batching.interval.is_zero() => {
+                HeartbeatNeed::Cleanup
+            }
             PeerKind::Publisher
                 if self.forwarder.get_inbound_state().fan_in[slot].get_state().count_routes() == 0 =>
             {

@@ -58,16 +58,19 @@ impl Mesh {
         Ok(Self { publisher, origin, hubs, edges, viewer })
     }
 
-    /// Returns the writes of the publisher, and those to the viewer, in the next second.
-    fn count_writes(&self, simulation: &mut Simulation) -> Result<[usize; 2]> {
-        let (pairs, mut counts) = ([(self.publisher, self.origin), (self.edges[0], self.viewer)], [0; 2]);
+    /// Returns the writes of the publisher, those to the viewer and those of the viewer, in the next second.
+    fn count_writes(&self, simulation: &mut Simulation) -> Result<[usize; 3]> {
+        let (pairs, mut counts) = (
+            [(self.publisher, self.origin), (self.edges[0], self.viewer), (self.viewer, self.edges[0])],
+            [0; 3],
+        );
         let read_bytes =
             |world: &World| pairs.map(|(sender, receiver)| world.get_written_bytes(sender, receiver));
         for _ in 0..1_000 {
             let old_bytes = read_bytes(&simulation.world);
             simulation.run_for(millis(1))?;
             let bytes = read_bytes(&simulation.world);
-            (0..2).for_each(|index| counts[index] += usize::from(bytes[index] > old_bytes[index]));
+            (0..3).for_each(|index| counts[index] += usize::from(bytes[index] > old_bytes[index]));
         }
         Ok(counts)
     }
@@ -86,9 +89,10 @@ fn loaded_mesh_with_a_long_link_batches_until_the_load_ends() -> Result<()> {
         (counters["header_bytes_sent"], counters["frames_sent"])
     };
     let (start, (old_bytes, old_frames)) = (simulation.world.now(), read_headers(&simulation.world));
-    let [publisher_writes, viewer_writes] = mesh.count_writes(simulation)?;
+    let [publisher_writes, viewer_writes, ack_count] = mesh.count_writes(simulation)?;
     check_at_most("the publisher's writes", publisher_writes, 21)?;
     check_at_most("writes to the viewer", viewer_writes, 14)?;
+    check_at_most("the viewer's heartbeats", ack_count, 2)?;
     let (bytes, frames) = read_headers(&simulation.world);
     check_at_most(
         "header bytes for each frame",
@@ -100,7 +104,7 @@ fn loaded_mesh_with_a_long_link_batches_until_the_load_ends() -> Result<()> {
     simulation.world.report_host_busy_ratio(0.05);
     simulation.run_for(seconds(8))?;
     let counts = mesh.count_writes(simulation)?;
-    ensure!(counts.iter().all(|count| *count > 300), "{counts:?} writes without load");
+    ensure!(counts[..2].iter().all(|count| *count > 300), "{counts:?} writes without load");
     finish_tracks(simulation)
 }
 
@@ -109,7 +113,7 @@ fn mesh_does_not_batch_without_load_a_large_hub_or_a_long_link() {
     let cases = [(MANY_EDGES, millis(50), 0.1), (40, millis(50), BUSY), (MANY_EDGES, millis(20), BUSY)];
     run_cases(cases, |simulation, &(edge_count, long_delay, busy_ratio)| {
         let mesh = Mesh::start(simulation, edge_count, long_delay, busy_ratio)?;
-        let [publisher_writes, _] = mesh.count_writes(simulation)?;
+        let [publisher_writes, ..] = mesh.count_writes(simulation)?;
         ensure!(publisher_writes > 60, "the publisher made {publisher_writes} writes");
         Ok(())
     });
@@ -161,7 +165,7 @@ fn subscriber_with_a_short_max_lag_waits_for_no_batch_at_its_relay() -> Result<(
         add_linked_subscriber(&mut simulation.world, mesh.edges[0], LinkConfig::default(), Some(millis(150)));
     simulation.set_interest(mesh.viewer, &["/league"]);
     simulation.run_for(seconds(5))?;
-    let [_, viewer_writes] = mesh.count_writes(simulation)?;
+    let [_, viewer_writes, _] = mesh.count_writes(simulation)?;
     ensure!(viewer_writes > 14, "{viewer_writes} writes to the viewer");
     ensure!(list_gaps(simulation, mesh.viewer).is_empty(), "the viewer has a gap");
     finish_tracks(simulation)
