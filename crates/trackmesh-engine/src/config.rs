@@ -20,6 +20,8 @@ pub struct Timers {
     pub cache_duration: Duration,
     /// The shortest time between two flushes of running tracks' records, at any load. A publisher waits half as long.
     pub flush_interval: Duration,
+    /// The time between two batches that a relay of a large, loaded mesh asks for and accepts (L10). Zero disables them.
+    pub batch_interval: Duration,
     /// The longest time between two reports of bytes read (L1).
     pub heartbeat_interval: Duration,
     /// Silence after which traffic moves away from a peer (L1).
@@ -43,6 +45,8 @@ impl Default for Timers {
             retention: Duration::from_secs(10),
             cache_duration: Duration::ZERO,
             flush_interval: Duration::from_micros(500),
+            // Three frames at 50 a second. The sum over a path stays below the round trips of the slowest joins.
+            batch_interval: Duration::from_millis(62),
             heartbeat_interval: Duration::from_millis(250),
             unusable_timeout: Duration::from_millis(750),
             close_timeout: Duration::from_secs(2),
@@ -189,8 +193,13 @@ impl Timers {
     }
 
     /// Bounds how long the records of running tracks wait for a shared write.
-    pub fn get_max_flush_delay(&self) -> Duration {
+    pub(crate) fn get_max_flush_delay(&self) -> Duration {
         (self.heartbeat_interval / 4).max(self.flush_interval)
+    }
+
+    /// Returns the longest time between two batches (L10).
+    pub fn get_max_batch_interval(&self) -> Duration {
+        self.heartbeat_interval / 2
     }
 
     /// Returns the `close_timeout` of a session with a relay that is short of CPU (L1).

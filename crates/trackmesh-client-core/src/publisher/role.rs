@@ -333,7 +333,7 @@ impl Role for Publisher {
     fn get_batch_interval(&self, node: &Node) -> std::time::Duration {
         let sessions = self.sessions.iter().filter(|(slot, _)| !node.sessions[**slot].is_standby);
         let interval = sessions.map(|(_, session)| session.batch_interval).min().unwrap_or_default();
-        interval.min(node.timers().get_max_flush_delay())
+        interval.min(node.timers().get_max_batch_interval())
     }
 
     fn handle_closed(&mut self, _node: &mut Node, session: &Session, _reason: &CloseReason) {

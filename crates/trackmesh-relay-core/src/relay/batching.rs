@@ -18,8 +18,6 @@ use crate::{SessionId, Timestamp};
 /// In a mesh without such a link, the wait for a batch would set the time of the slowest joins.
 const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(80);
 const MIN_LONG_LINK_COST: u32 = 40;
-/// Three frames at 50 a second. The sum over a path stays below the round trips of the slowest joins.
-const INTERVAL: Duration = Duration::from_millis(62);
 /// Batching starts at this load, and ends once the relay has had none for [`RELEASE_DELAY`], because it lowers the load.
 const MIN_START_LOAD: f32 = 0.5;
 const RELEASE_DELAY: Duration = Duration::from_secs(5);
@@ -67,7 +65,7 @@ impl Relay {
         let is_requesting = self.neighbours.len() > MAX_UNBATCHED_LINKS
             && (has_long_link || state.received.values().any(|received| received.has_long_link));
         let max_interval = if now < state.loaded_until {
-            INTERVAL.min(context.timers.get_max_flush_delay())
+            context.timers.batch_interval.min(context.timers.get_max_batch_interval())
         } else {
             Duration::ZERO
         };

@@ -80,6 +80,7 @@ impl RelayCore {
             ("backups_on_air", relay.origin_tracks.switches.count_backups() as u64),
             ("tombstones", relay.origin_tracks.tombstones.get_log().len() as u64),
             ("detours", relay.balancer.count_detours() as u64),
+            ("batch_interval_milliseconds", relay.batching.interval.as_millis() as u64),
             ("slow_host", (relay.balancer.host_monitor.get_added_cost() > 0).into()),
             ("cache_shortfall", self.find_cache_shortfall(self.0.node.context.now).is_some().into()),
             ("recalls", relay.recalls.len() as u64),

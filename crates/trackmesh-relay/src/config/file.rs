@@ -138,6 +138,8 @@ define_table_parser!(fn parse_timers, list_changed_timers -> Timers as TimerSett
     #[serde(with = "humantime_serde")]
     flush_interval: Duration,
     #[serde(with = "humantime_serde")]
+    batch_interval: Duration,
+    #[serde(with = "humantime_serde")]
     heartbeat_interval: Duration,
     #[serde(with = "humantime_serde")]
     unusable_timeout: Duration,
