@@ -60,8 +60,6 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
     tokio::spawn(monitor_cache("limits.cache_bytes", move || {
         driver.read_core(RelayCore::find_cache_shortfall)
     }));
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    tokio::spawn(trackmesh_service::maintain_huge_pages());
     tokio::spawn(log_source_switches(relay.driver.clone()));
     tokio::spawn(report_link_lags(relay.driver.clone()));
     let acceptor = tokio::spawn(accept_connections(relay.clone(), listener, descriptor_limit));

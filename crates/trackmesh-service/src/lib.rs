@@ -3,8 +3,6 @@
 //! This crate has no stable interface.
 
 mod cache_monitor;
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-mod huge_pages;
 mod log_queue;
 mod rate_limit;
 mod redaction;
@@ -14,8 +12,6 @@ mod signals;
 use std::io;
 
 pub use cache_monitor::monitor_cache;
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-pub use huge_pages::maintain_huge_pages;
 pub use log_queue::{LogWriter, flush_log, get_dropped_log_line_count, write_final_line};
 #[doc(hidden)]
 pub use rate_limit::RateLimiter;
