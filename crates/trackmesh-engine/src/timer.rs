@@ -80,6 +80,8 @@ pub enum Timer {
     ShareOverlap,
     /// The state of the closed session is being removed.
     Close(Slot),
+    /// A thread changes its indexes for sessions that move to it, or have left it.
+    Move,
 
     /// A client without a session stops waiting for one.
     Reconnect,

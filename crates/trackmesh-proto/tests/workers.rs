@@ -70,7 +70,7 @@ impl TestRelay {
         let session = self.run_section(|core, now| {
             let session = core
                 .open_session(now, SessionOptions { credential: Credential::Trusted, ..Default::default() });
-            core.move_session(now, session, Some(worker));
+            assert!(core.try_move_session(now, session, Some(worker)));
             core.handle_input(now, session, &input);
             session
         });
@@ -237,4 +237,71 @@ fn eviction_spares_the_records_that_a_worker_has_yet_to_see() {
     assert!(relay.run_section(|core, _| core.get_metrics().counters["cache_bytes_evicted"]) > 0);
 
     assert_eq!(relay.read_output(subscriber).record_count, 8);
+}
+
+#[test]
+fn worker_takes_no_more_edits_while_the_core_is_behind() {
+    let mut relay = TestRelay::start();
+    let subscriber = relay.add_subscriber("/track-0");
+    let is_core_behind =
+        |relay: &mut TestRelay| relay.worker.run(relay.now, &relay.core, |turn| turn.is_core_behind());
+
+    for index in 0..100 {
+        assert!(index > 10 || !is_core_behind(&mut relay));
+        relay.handle_input(subscriber, &encode_edit(2 + index, &[], &[&format!("/cold-{index}")]));
+    }
+
+    assert!(is_core_behind(&mut relay));
+    relay.run_section(|_, _| {});
+    assert!(!is_core_behind(&mut relay));
+}
+
+#[test]
+fn core_decodes_waiting_input_without_its_timers() {
+    let mut relay = TestRelay::start();
+    relay.handle_input(relay.publisher, &encode_announce(TRACK_COUNT, 0..0));
+
+    let track_count = relay.run_section(|core, now| {
+        assert!(!core.decode_waiting_input(now));
+        core.get_metrics().gauges["inbound_routes"]
+    });
+
+    assert_eq!(track_count, TRACK_COUNT + 1);
+}
+
+#[test]
+fn large_session_moves_in_slices_and_keeps_the_edits_between_them() {
+    const PREFIX_COUNT: u64 = 10_000;
+    let mut relay = TestRelay::start();
+    let subscriber = relay.add_subscriber("/track-0");
+    let run_timers = |relay: &mut TestRelay| {
+        let now = relay.now;
+        while relay.worker.poll_timeout() <= now {
+            relay.worker.run(now, &relay.core, |turn| turn.handle_timeout(now));
+        }
+    };
+    for index in 0..PREFIX_COUNT {
+        relay.handle_input(subscriber, &encode_edit(2 + index, &[], &[&format!("/unused-{index}")]));
+        relay.run_section(|_, _| {});
+        relay.read_output(subscriber);
+    }
+
+    // The first call lists the session's cursor, and the prefixes that precede `/unused-`.
+    assert!(!relay.run_section(|core, now| core.try_move_session(now, subscriber, None)));
+    relay.handle_input(subscriber, &encode_edit(2 + PREFIX_COUNT, &["/track-0"], &["/track-1"]));
+    assert_eq!(relay.read_output(subscriber).record_count, 1);
+    for target in [None, Some(relay.worker.get_id())] {
+        let mut call_count = 1;
+        while !relay.run_section(|core, now| core.try_move_session(now, subscriber, target)) {
+            run_timers(&mut relay);
+            call_count += 1;
+        }
+        assert!((3..10).contains(&call_count), "the move to {target:?} took {call_count} calls");
+        run_timers(&mut relay);
+    }
+
+    let input = [encode_group(0, 1), encode_group(0, 2), encode_group(1, 1), encode_announce(2, 0..0)];
+    relay.handle_input(relay.publisher, &input.concat());
+    relay.run_section(|_, _| {});
+    assert_eq!(relay.read_output(subscriber).record_count, 1);
 }

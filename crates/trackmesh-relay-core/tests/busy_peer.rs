@@ -36,7 +36,7 @@ fn link_stays_usable_while_only_the_worker_of_a_hub_runs() {
         bytes = run_endpoint(&mut hub, now, hub_session, &bytes);
     }
     let mut worker = hub.add_worker(now);
-    hub.move_session(now, hub_session, Some(worker.get_id()));
+    assert!(hub.try_move_session(now, hub_session, Some(worker.get_id())));
     hub.detach_worker(&mut worker);
 
     // Only the core handles `LINK_COST`.

@@ -10,13 +10,13 @@ use crate::timer::Timer;
 
 /// The core's side.
 impl<R: Role> Engine<R> {
-    /// Moves an open session to `worker`, or to the core. Its new thread reports it as writable.
+    /// Moves an open session to `worker`, or to the core. Its new thread reports it as writable, unless it already is.
     pub fn move_session(&mut self, slot: Slot, worker: Option<WorkerId>) {
         self.notify_worker(slot, WorkerCommand::RemoveSession(slot));
         self.node.sessions.move_session(slot, worker);
         self.notify_worker(slot, WorkerCommand::AddSession(slot));
         let (session, context) = (&mut self.node.sessions[slot], &mut self.node.context);
-        (session.is_writable, session.heartbeats.check_at) = (false, None);
+        session.heartbeats.check_at = None;
         // Neither thread may discount a pause that only one of them has noticed yet (L2).
         let recent_pauses =
             context.local_health.sum_pauses(context.now.saturating_sub(context.timers.heartbeat_interval));
@@ -101,7 +101,7 @@ impl<R: Role> Engine<R> {
             return slot.is_some_and(|slot| self.notify_worker(slot, WorkerCommand::ExpireTimer(timer)));
         }
         let is_local = match timer {
-            Timer::Heartbeat | Timer::Liveness | Timer::Flush | Timer::Free => true,
+            Timer::Heartbeat | Timer::Liveness | Timer::Flush | Timer::Free | Timer::Move => true,
             Timer::Input(slot) => self.node.sessions.get(slot).is_some(),
             _ => slot.is_some_and(|slot| self.node.sessions.get(slot).is_some()),
         };

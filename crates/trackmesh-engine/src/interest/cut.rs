@@ -125,9 +125,4 @@ impl Cut {
     pub fn pop_removed_prefix(&mut self) -> Option<(Scope, Prefix)> {
         Some((self.scope, self.remove.next()?))
     }
-
-    /// Iterates over what [`Self::pop_removed_prefix`] would return.
-    pub fn iter_removed_prefixes(&self) -> impl Iterator<Item = (Scope, &Prefix)> {
-        self.remove.as_slice().iter().map(|prefix| (self.scope, prefix))
-    }
 }

@@ -292,13 +292,6 @@ impl Responder {
         Some(key)
     }
 
-    /// Iterates over what [`Self::pop_prefix`] would return.
-    pub fn iter_prefixes(&self) -> impl Iterator<Item = (Scope, &Prefix)> {
-        let sets = self.state.get_interest().iter();
-        let members = sets.flat_map(|(scope, prefixes)| prefixes.iter().map(move |prefix| (scope, prefix)));
-        self.cut.iter().flat_map(|cut| cut.0.iter_removed_prefixes()).chain(members)
-    }
-
     /// Removes a cursor of a closed session.
     pub fn pop_cursor(&mut self) -> Option<(TrackId, EntryId)> {
         self.cursors.pop_entry().map(|(entry, cursor)| (cursor.track, entry))

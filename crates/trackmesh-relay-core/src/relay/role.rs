@@ -583,6 +583,7 @@ impl Role for Relay {
                 self.forwarder.check_previous_upstream(context, scope, slot)
             }
             Timer::Park(slot) => self.forwarder.park_routes(context, slot),
+            Timer::Move => self.forwarder.get_fan_out_mut().advance_moves(context),
             Timer::Scan => self.forwarder.advance_scans(context),
             Timer::Claims(scope) => self.forwarder.expand_claims(context, scope),
             Timer::NewClaims => self.forwarder.expire_new_claims(context),

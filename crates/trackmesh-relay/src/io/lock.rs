@@ -144,4 +144,19 @@ mod tests {
 
         assert!(!lock.is_requested() && lock.state.try_read().is_some());
     }
+
+    #[test]
+    fn worker_that_sleeps_during_a_section_is_woken_without_the_lock() {
+        let (lock, mut poller) = (RelayLock::new(()), crate::io::poller::Poller::new().unwrap());
+        assert!(!lock.try_add_waiter(&poller.notifier));
+        let section = lock.lock_exclusive();
+        assert!(lock.try_lock_shared(Duration::ZERO).is_none() && lock.try_add_waiter(&poller.notifier));
+
+        drop(section);
+        lock.wake_waiters();
+
+        let (start, timeout) = (read_clock(), Duration::from_secs(60));
+        poller.poll_events(timeout);
+        assert!(read_clock() < start + timeout && !lock.state.is_locked());
+    }
 }

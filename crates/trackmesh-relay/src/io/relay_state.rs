@@ -23,6 +23,8 @@ use super::{ClosedSession, EstablishedSession, OpenSession};
 
 /// Covers a request and most sections.
 const MAX_SPIN_DURATION: Duration = Duration::from_micros(1_500);
+/// After a longer section, the wake-ups of the workers cost less than their spinning.
+const MAX_SHORT_SECTION_DURATION: Duration = Duration::from_micros(1_200);
 /// A thread that shares its core would spend its share on spinning.
 const MIN_SPIN_DURATION: Duration = Duration::from_micros(50);
 
@@ -37,6 +39,8 @@ pub(super) struct SharedState {
     pub has_paused_input: AtomicBool,
     /// Whether the core has work for another section, which starts once no worker is active.
     pub has_core_backlog: AtomicBool,
+    /// Whether the last section has outlasted [`MAX_SHORT_SECTION_DURATION`].
+    has_long_sections: AtomicBool,
     /// Whether the protocol thread sleeps until a stalled worker releases the lock.
     pub awaits_release: AtomicBool,
     /// The core's `poll_timeout` at the end of the last section, in microseconds.
@@ -97,7 +101,7 @@ impl SharedState {
             RelayState { core, shards, workers, writable_sessions, move_count, sessions, id_conflicts };
         let (section_duration, has_core_work, has_paused_input, core_deadline, open_requests, protocol_core) =
             Default::default();
-        let (has_core_backlog, awaits_release) = Default::default();
+        let (has_core_backlog, has_long_sections, awaits_release) = Default::default();
         let (lock, protocol_notifier) = (RelayLock::new(state), core_shard.notifier.clone());
         Self {
             lock,
@@ -105,6 +109,7 @@ impl SharedState {
             has_core_work,
             has_paused_input,
             has_core_backlog,
+            has_long_sections,
             awaits_release,
             core_deadline,
             open_requests,
@@ -136,9 +141,9 @@ impl SharedState {
         }
     }
 
-    /// Returns how long a worker waits for a section to end before it sleeps. With a backlog, sections are long.
+    /// Returns how long a worker waits for a section to end before it sleeps.
     pub fn get_spin_duration(&self, cpu: CpuSample) -> Duration {
-        match cpu.is_contended() || self.has_core_backlog.load(Relaxed) {
+        match cpu.is_contended() || self.has_long_sections.load(Relaxed) {
             true => MIN_SPIN_DURATION,
             false => MAX_SPIN_DURATION,
         }
@@ -168,7 +173,9 @@ impl SharedState {
         state.collect_core_events(read_clock());
         let notifiers = state.detach_workers();
         if state.has_worker_sessions() {
-            self.section_duration.add(read_clock().duration_since(start));
+            let duration = read_clock().duration_since(start);
+            self.section_duration.add(duration);
+            self.has_long_sections.store(duration > MAX_SHORT_SECTION_DURATION, Relaxed);
         }
         let has_core_work =
             self.replace_core_deadline(state.core.poll_timeout()) || !state.writable_sessions.is_empty();
@@ -212,8 +219,9 @@ impl RelayState {
         let (is_link, established_sender) = (is_relay_link(&options), Some(established_sender));
         let id = self.core.open_session(now, options);
         self.sessions.insert(id, Session { shard, is_link, established_sender, closed_sender, proof_sender });
+        assert!(self.try_move_session(now, id, shard), "a new session has no cursor");
         self.core.handle_input(now, id, input);
-        self.insert_session(now, id, Socket::new(connection, is_link), shard);
+        self.insert_socket(id, Socket::new(connection, is_link), shard);
         OpenSession { id, established, closed, certificate_proofs }
     }
 
@@ -222,18 +230,22 @@ impl RelayState {
         self.sessions.contains_key(&id)
     }
 
-    /// Passes an open session, whose shard has just removed `socket`, to shard `target`.
-    pub fn move_session(&mut self, now: Timestamp, id: SessionId, mut socket: Socket, target: usize) {
+    /// See [`RelayCore::try_move_session`]. If it returns true, [`Self::move_socket`] must follow.
+    pub fn try_move_session(&mut self, now: Timestamp, id: SessionId, target: usize) -> bool {
+        let worker = target.checked_sub(1).map(|index| self.workers[index].get_mut().worker.get_id());
+        self.core.try_move_session(now, id, worker)
+    }
+
+    /// Passes the `socket` of an open session, which its shard has just removed, to shard `target`.
+    pub fn move_socket(&mut self, id: SessionId, mut socket: Socket, target: usize) {
         let session = self.sessions.get_mut(&id).expect("the session is open");
         self.shards[replace(&mut session.shard, target)].session_count -= 1;
         socket.is_link = session.is_link;
         self.move_count += 1;
-        self.insert_session(now, id, socket, target);
+        self.insert_socket(id, socket, target);
     }
 
-    fn insert_session(&mut self, now: Timestamp, id: SessionId, socket: Socket, shard: usize) {
-        let worker = shard.checked_sub(1).map(|index| self.workers[index].get_mut().worker.get_id());
-        self.core.move_session(now, id, worker);
+    fn insert_socket(&mut self, id: SessionId, socket: Socket, shard: usize) {
         self.shards[shard].session_count += 1;
         self.shards[shard].handle.commands.push(Command::Insert(id, socket));
     }

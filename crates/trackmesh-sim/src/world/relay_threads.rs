@@ -10,6 +10,8 @@ use trackmesh_proto::{
 
 /// One in this many exclusive sections moves a session.
 const MOVE_INTERVAL: usize = 16;
+/// On average, a move is abandoned after this many sections.
+const MAX_MOVE_SECTION_COUNT: usize = 256;
 
 /// How the relays of a world use workers. The default has none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,6 +37,8 @@ pub(super) struct RelayThreads {
     /// Separate from the world's, so that a seed has the same faults with any `config`.
     rng: fastrand::Rng,
     owners: BTreeMap<SessionId, Option<WorkerId>>,
+    /// The move that needs further sections.
+    unfinished_move: Option<(SessionId, Option<WorkerId>)>,
     /// When the core starts a section for the workers' requests.
     section_at: Timestamp,
     writable: VecDeque<SessionId>,
@@ -55,6 +59,7 @@ impl RelayThreads {
             config,
             rng: fastrand::Rng::with_seed(seed).fork(),
             owners: BTreeMap::new(),
+            unfinished_move: None,
             section_at: Timestamp::MAX,
             writable: VecDeque::new(),
             now,
@@ -73,7 +78,15 @@ impl RelayThreads {
         (self.now, self.section_at) = (now, Timestamp::MAX);
         self.core.handle_worker_requests(now);
         let result = update(&mut self.core);
-        if !self.owners.is_empty() && self.rng.usize(..MOVE_INTERVAL) == 0 {
+        if self.rng.bool() {
+            self.core.decode_waiting_input(now);
+        }
+        if let Some((session, owner)) = self.unfinished_move.take() {
+            // The others are abandoned.
+            if self.rng.usize(..MAX_MOVE_SECTION_COUNT) > 0 {
+                self.continue_move(session, owner);
+            }
+        } else if !self.owners.is_empty() && self.rng.usize(..MOVE_INTERVAL) == 0 {
             let session = self.owners.keys().nth(self.rng.usize(..self.owners.len()));
             self.move_session(*session.expect("the index is in range"));
         }
@@ -97,8 +110,15 @@ impl RelayThreads {
     fn move_session(&mut self, session: SessionId) {
         let owner =
             self.workers.get(self.rng.usize(..=self.workers.len())).map(|thread| thread.worker.get_id());
-        self.core.move_session(self.now, session, owner);
-        self.owners.insert(session, owner);
+        self.continue_move(session, owner);
+    }
+
+    fn continue_move(&mut self, session: SessionId, owner: Option<WorkerId>) {
+        if self.core.try_move_session(self.now, session, owner) {
+            self.owners.entry(session).and_modify(|old_owner| *old_owner = owner);
+        } else {
+            self.unfinished_move = Some((session, owner));
+        }
     }
 
     fn run_worker<T>(
@@ -144,6 +164,7 @@ impl RelayThreads {
 impl Endpoint for RelayThreads {
     fn open_session(&mut self, now: Timestamp, options: SessionOptions) -> SessionId {
         let session = self.update_core(now, |core| core.open_session(now, options));
+        self.owners.insert(session, None);
         self.move_session(session);
         self.update_core(now, |_| session)
     }

@@ -93,7 +93,7 @@ impl FanOutShard {
         route_changes: RouteChanges,
     ) -> bool {
         let slot = Slot::from(session.id);
-        let OutboundSession { responder, route_window } = &mut self.sessions[slot];
+        let OutboundSession { responder, route_window, .. } = &mut self.sessions[slot];
         let route_change_count = responder.get_state().count_route_changes();
         // Edits must not starve joins.
         context.budget = WorkBudget::default();
@@ -142,13 +142,14 @@ impl FanOutShard {
         }
     }
 
-    /// Handles a `timer` that has a [`Timer::get_responder_slot`]. It may outlive that session, and its track.
+    /// Handles [`Timer::Move`], or a `timer` that has a [`Timer::get_responder_slot`]. That may outlive that session, and its track.
     pub fn handle_timer(&mut self, context: &mut Context, inbound_state: &InboundState, timer: Timer) {
         match timer {
             Timer::CursorExpiry(slot) => {
                 self[slot].expire_cursors(context, &inbound_state.store);
                 self.handle_events(context, slot);
             }
+            Timer::Move => self.advance_index_copies(context),
             Timer::RouteWindow(slot) => self.wake_route_changes(context, slot),
             Timer::Pause(_, id) => self.apply_change(context, &inbound_state.store, id, &TrackChange::Supply),
             _ => unreachable!("{timer:?} is not a responder's timer"),

@@ -5,13 +5,16 @@
 
 mod core_requests;
 mod lagging_sessions;
+mod moves;
 mod reader_index;
 mod shard;
 
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 pub(super) use self::core_requests::CoreRequest;
+use self::moves::MoveProgress;
 pub(super) use self::shard::FanOutShard;
 use super::inbound_state::InboundState;
 use crate::context::Context;
@@ -34,6 +37,7 @@ pub(super) struct FanOut {
     workers: Vec<Option<Box<FanOutShard>>>,
     /// The worker that has each slot's responder. A closed session stays with its last.
     owners: SlotTable<Option<WorkerId>>,
+    moves: BTreeMap<Slot, MoveProgress>,
 }
 
 const IS_ATTACHED: &str = "the core runs only while every worker is attached";
@@ -65,7 +69,13 @@ impl FanOut {
 
     #[inline]
     pub fn get_shard_mut(&mut self, slot: Slot) -> &mut FanOutShard {
-        match self.owners[slot] {
+        self.get_worker_shard(self.owners[slot])
+    }
+
+    /// Returns the shard of `worker`, or of the core.
+    #[inline]
+    fn get_worker_shard(&mut self, worker: Option<WorkerId>) -> &mut FanOutShard {
+        match worker {
             None => &mut self.local,
             Some(worker) => self.workers[worker.index()].as_mut().expect(IS_ATTACHED),
         }
@@ -87,21 +97,6 @@ impl FanOut {
         self.iter_shards_mut().for_each(|shard| shard.release_slot(slot));
         self.owners.insert(slot, None);
         self.local.open_session(slot);
-    }
-
-    /// Moves the responder of an open session, with its prefixes and cursors, to the shard of `worker` or of the core.
-    pub fn move_session(
-        &mut self,
-        context: &mut Context,
-        inbound_state: &InboundState,
-        slot: Slot,
-        worker: Option<WorkerId>,
-    ) {
-        self.read_feed(context, inbound_state, slot);
-        let session = self.get_shard_mut(slot).remove_session(slot);
-        self.owners[slot] = worker;
-        self.read_feed(context, inbound_state, slot);
-        self.get_shard_mut(slot).insert_session(slot, session);
     }
 
     /// Applies the feed to the session in `slot`, if its worker has yet to.

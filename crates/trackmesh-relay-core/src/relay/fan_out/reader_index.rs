@@ -4,9 +4,10 @@ use smallvec::SmallVec;
 
 use crate::cache::{prefetch, prefetch_for_write, prefetch_slice};
 use crate::collections::{compute_growth, reserve_tightly};
+use crate::context::Context;
 use crate::requester::PrefetchStage;
 use crate::slot::Slot;
-use crate::store::{EntryId, PREFETCH_LENGTH, TrackColumn, TrackId};
+use crate::store::{EntryId, TrackColumn, TrackId};
 
 /// The position of a cursor that is not indexed.
 const NO_POSITION: u32 = u32::MAX;
@@ -16,17 +17,12 @@ const PREFETCHED_READER_COUNT: usize = 24;
 /// One session's cursor.
 pub(in crate::relay) type Reader = (Slot, EntryId);
 
-pub(super) struct IndexedCursor {
-    id: TrackId,
-    entry: EntryId,
-    is_active: bool,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct ReaderIndex {
     by_track: TrackColumn<ReaderList>,
     /// For each session and [`EntryId`]: the cursor's index in its track's list.
     positions: Vec<Vec<u32>>,
+    cursor_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -43,56 +39,39 @@ impl ReaderIndex {
         self.positions[slot.index()] = Vec::new();
     }
 
-    /// Removes and returns all cursors of the session in `slot`.
-    pub fn remove_session(
-        &mut self,
-        slot: Slot,
-        get_track: impl Fn(EntryId) -> TrackId,
-    ) -> Vec<IndexedCursor> {
-        let positions = self.positions[slot.index()].iter().enumerate();
-        let entries = positions
+    pub fn len(&self) -> usize {
+        self.cursor_count
+    }
+
+    /// Removes all cursors, and frees the lists of the tracks.
+    pub fn clear(&mut self, context: &mut Context) {
+        context.free_in_slices(std::mem::take(&mut self.by_track).into_values());
+        self.positions.fill(Vec::new());
+        self.cursor_count = 0;
+    }
+
+    /// Iterates over the cursors of the session in `slot`, from `start`.
+    pub fn iter_entries(&self, slot: Slot, start: EntryId) -> impl Iterator<Item = EntryId> {
+        let positions = self.positions[slot.index()].iter().enumerate().skip(start.index());
+        positions
             .filter(|(_, position)| **position != NO_POSITION)
-            .map(|(index, _)| EntryId::from_index(index));
-        let mut cursors = Vec::from_iter(entries.map(|entry| IndexedCursor {
-            id: get_track(entry),
-            entry,
-            is_active: false,
-        }));
-        for cursors in cursors.chunks_mut(PREFETCH_LENGTH) {
-            self.prefetch_cursors(slot, cursors);
-            for IndexedCursor { id, entry, is_active } in cursors {
-                *is_active = self.positions[slot.index()][entry.index()] < self.by_track[*id].active_count;
-                self.remove(*id, (slot, *entry));
-            }
-        }
-        cursors
+            .map(|(index, _)| EntryId::from_index(index))
     }
 
-    /// Inserts the result of another index's [`Self::remove_session`].
-    pub fn insert_session(&mut self, slot: Slot, cursors: &[IndexedCursor]) {
-        self.reset_session(slot);
-        self.positions[slot.index()] =
-            vec![NO_POSITION; cursors.last().map_or(0, |cursor| cursor.entry.index() + 1)];
-        for cursors in cursors.chunks(PREFETCH_LENGTH) {
-            self.prefetch_cursors(slot, cursors);
-            cursors
-                .iter()
-                .for_each(|cursor| self.set_active(cursor.id, (slot, cursor.entry), cursor.is_active));
-        }
+    #[inline]
+    pub fn is_active(&self, id: TrackId, (slot, entry): Reader) -> bool {
+        self.positions[slot.index()][entry.index()] < self.by_track[id].active_count
     }
 
-    /// Each loop follows one pointer for all `cursors`, so that their cache misses overlap.
-    fn prefetch_cursors(&self, slot: Slot, cursors: &[IndexedCursor]) {
-        cursors.iter().for_each(|cursor| prefetch_for_write(&self.by_track[cursor.id]));
-        cursors
-            .iter()
-            .flat_map(|cursor| self.iter_moved_readers(cursor.id, (slot, cursor.entry)))
-            .for_each(prefetch_for_write);
-        for (slot, entry) in
-            cursors.iter().flat_map(|cursor| self.iter_moved_readers(cursor.id, (slot, cursor.entry)))
-        {
-            prefetch_for_write(&self.positions[slot.index()][entry.index()]);
-        }
+    /// Prefetches what a change of each of `cursors` writes. Each loop follows one pointer for all of them, so that their
+    /// cache misses overlap.
+    pub fn prefetch_cursors(&self, slot: Slot, cursors: impl Iterator<Item = (TrackId, EntryId)> + Clone) {
+        cursors.clone().for_each(|(id, _)| prefetch_for_write(&self.by_track[id]));
+        let iter_readers =
+            || cursors.clone().flat_map(|(id, entry)| self.iter_moved_readers(id, (slot, entry)));
+        iter_readers().for_each(prefetch_for_write);
+        iter_readers()
+            .for_each(|(slot, entry)| prefetch_for_write(&self.positions[slot.index()][entry.index()]));
     }
 
     /// Iterates over the elements of a track's list that a change of `reader` may move.
@@ -149,6 +128,7 @@ impl ReaderIndex {
                 list.readers.reserve_exact(compute_growth(list.readers.len()));
             }
             list.readers.push(reader);
+            self.cursor_count += 1;
         }
         let position = *position;
         if is_active != (position < list.active_count) {
@@ -164,6 +144,7 @@ impl ReaderIndex {
         self.positions[slot.index()][entry.index()] = NO_POSITION;
         let readers = &mut self.by_track[id].readers;
         readers.pop();
+        self.cursor_count -= 1;
         if readers.capacity() > 4 * readers.len() {
             readers.shrink_to_fit();
         }

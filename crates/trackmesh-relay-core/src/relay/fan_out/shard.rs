@@ -2,14 +2,15 @@
 //!
 //! A closed session leaves the indexes in slices. Every iterator here skips it from the moment of its close.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
 
 use smallvec::SmallVec;
 
 use super::core_requests::CoreRequest;
 use super::lagging_sessions::LaggingSessions;
-use super::reader_index::{IndexedCursor, Reader, ReaderIndex};
+use super::moves::{IndexChange, IndexCopy};
+use super::reader_index::{Reader, ReaderIndex};
 use crate::collections::{HashMap, ShardedMap};
 use crate::context::Context;
 use crate::interest::Availability;
@@ -27,13 +28,14 @@ const FLAG_PREFETCH_DISTANCE: usize = 12;
 
 #[derive(Debug, Default)]
 pub(in crate::relay) struct FanOutShard {
-    /// A closed session has an empty responder, until its slot is reused.
+    /// A closed session has an empty responder, until its slot is reused. So has each in `index_copies`.
     pub(super) sessions: SlotMap<OutboundSession>,
     is_open: Vec<bool>,
     open_count: usize,
     /// The sorted sessions that have each prefix in their interest set.
     interest: HashMap<Scope, ShardedMap<Prefix, SmallVec<[Slot; 4]>>>,
-    readers: ReaderIndex,
+    pub(super) readers: ReaderIndex,
+    pub(super) index_copies: BTreeMap<Slot, IndexCopy>,
     /// Whether it is a worker's, which learns of new records only after the core has stored them.
     reads_feed: bool,
     feed_position: FeedPosition,
@@ -52,14 +54,8 @@ pub(super) struct OutboundSession {
     pub responder: Responder,
     /// Only a subscriber's session has one.
     pub route_window: Option<RouteWindow>,
-}
-
-/// A session between two shards, with its entries of the indexes.
-pub(super) struct MovingSession {
-    session: Box<OutboundSession>,
-    prefixes: Vec<(Scope, Prefix)>,
-    cursors: Vec<IndexedCursor>,
-    is_deferring: bool,
+    /// While the session moves: the changes of its index entries that the core has yet to pass on.
+    pub index_changes: Option<Vec<IndexChange>>,
 }
 
 impl FanOutShard {
@@ -77,8 +73,7 @@ impl FanOutShard {
         self.is_open[slot.index()]
     }
 
-    fn set_open(&mut self, slot: Slot, is_open: bool) {
-        self.is_open.resize(self.is_open.len().max(slot.index() + 1), false);
+    pub(super) fn set_open(&mut self, slot: Slot, is_open: bool) {
         self.is_open[slot.index()] = is_open;
         if is_open {
             self.open_count += 1;
@@ -90,9 +85,17 @@ impl FanOutShard {
     }
 
     pub(super) fn open_session(&mut self, slot: Slot) {
-        self.sessions
-            .insert(slot, OutboundSession { responder: Responder::new(slot), route_window: None }.into());
+        self.reserve_slot(slot);
         self.set_open(slot, true);
+    }
+
+    /// Lets the indexes have entries for `slot`.
+    pub(super) fn reserve_slot(&mut self, slot: Slot) {
+        self.release_slot(slot);
+        let session =
+            OutboundSession { responder: Responder::new(slot), route_window: None, index_changes: None };
+        self.sessions.insert(slot, session.into());
+        self.is_open.resize(self.is_open.len().max(slot.index() + 1), false);
     }
 
     /// Returns the session's responder, whose prefixes and cursors the caller must unindex before the slot is reused.
@@ -108,34 +111,21 @@ impl FanOutShard {
         self.deferring_slots.remove(&slot);
     }
 
-    pub(super) fn remove_session(&mut self, slot: Slot) -> MovingSession {
-        let session = self.sessions.remove(slot).expect("the shard has the session");
-        let mut prefixes =
-            Vec::from_iter(session.responder.iter_prefixes().map(|(scope, prefix)| (scope, prefix.clone())));
-        prefixes.retain(|(scope, prefix)| self.unindex_prefix(slot, *scope, prefix));
-        let cursors = self.readers.remove_session(slot, |entry| session.responder[entry].track);
-        let is_deferring = self.deferring_slots.contains(&slot);
-        self.set_open(slot, false);
-        self.release_slot(slot);
-        MovingSession { session, prefixes, cursors, is_deferring }
-    }
-
-    pub(super) fn insert_session(&mut self, slot: Slot, moving: MovingSession) {
-        self.sessions.insert(slot, moving.session);
-        self.set_open(slot, true);
-        for (scope, prefix) in moving.prefixes {
-            self.index_prefix(slot, scope, prefix);
+    #[inline]
+    fn record_index_change(&mut self, slot: Slot, build_change: impl FnOnce() -> IndexChange) {
+        if let Some(changes) = &mut self.sessions[slot].index_changes {
+            changes.push(build_change());
         }
-        self.readers.insert_session(slot, &moving.cursors);
-        self.deferring_slots.extend(moving.is_deferring.then_some(slot));
     }
 
     /// Removes a cursor that has expired, or whose session has closed.
-    pub fn unindex_cursor(&mut self, id: TrackId, reader: Reader) {
+    pub fn unindex_cursor(&mut self, id: TrackId, reader @ (slot, entry): Reader) {
+        self.record_index_change(slot, || IndexChange::RemoveCursor { id, entry });
         self.readers.remove(id, reader);
     }
 
     pub fn index_prefix(&mut self, slot: Slot, scope: Scope, prefix: Prefix) {
+        self.record_index_change(slot, || IndexChange::AddPrefix((scope, prefix.clone())));
         let slots = self.interest.entry(scope).or_default().get_or_insert_default(prefix);
         slots.insert(slots.partition_point(|other| *other < slot), slot);
     }
@@ -152,11 +142,13 @@ impl FanOutShard {
         if by_prefix.is_empty() {
             self.interest.remove(&scope);
         }
+        self.record_index_change(slot, || IndexChange::RemovePrefix((scope, prefix.clone())));
         true
     }
 
     /// Follows [`crate::responder::ResponderEvent::CursorChanged`].
-    pub fn index_cursor(&mut self, id: TrackId, reader: Reader, is_active: bool) {
+    pub fn index_cursor(&mut self, id: TrackId, reader @ (slot, entry): Reader, is_active: bool) {
+        self.record_index_change(slot, || IndexChange::SetCursor { id, entry, is_active });
         self.readers.set_active(id, reader, is_active);
     }
 

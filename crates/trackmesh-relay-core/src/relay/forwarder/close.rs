@@ -19,6 +19,7 @@ impl Forwarder {
     /// The session must no longer be any origin's upstream. `neighbour` is its peer, if that is a relay.
     pub fn start_close(&mut self, context: &mut Context, slot: Slot, neighbour: Option<OriginId>) {
         self.handle_core_requests(context, slot);
+        self.fan_out.cancel_move(context, slot);
         self.closed_responders.insert(slot, self.fan_out.get_shard_mut(slot).close_session(slot));
         self.inbound_state.upstreams.close_session(context, &self.inbound_state.demand, slot);
         self.handle_upstream_events(context);
@@ -44,7 +45,7 @@ impl Forwarder {
                 self.remove_interest(context, ListingKey { prefix, slot, scope });
             } else if let Some((id, entry)) = responder.pop_cursor() {
                 self.fan_out.get_shard_mut(slot).unindex_cursor(id, (slot, entry));
-            } else {
+            } else if self.fan_out.remove_stale_entries(context, slot) {
                 self.expand_changes(context, router, slot);
                 if !self.client_demands.values().any(|demand| demand.has_changes(slot)) {
                     self.finish_close(context, slot);

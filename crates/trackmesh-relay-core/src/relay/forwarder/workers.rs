@@ -13,9 +13,10 @@ impl Forwarder {
         self.fan_out.add_worker(&self.inbound_state.feed);
     }
 
-    pub fn move_session(&mut self, context: &mut Context, slot: Slot, worker: Option<WorkerId>) {
-        self.fan_out.move_session(context, &self.inbound_state, slot, worker);
-        self.inbound_state.feed.is_enabled = true;
+    pub fn try_move_session(&mut self, context: &mut Context, slot: Slot, worker: Option<WorkerId>) -> bool {
+        let has_moved = self.fan_out.try_move_session(context, &self.inbound_state, slot, worker);
+        self.inbound_state.feed.is_enabled |= has_moved;
+        has_moved
     }
 
     /// Commits what the workers have appended. It must precede any other change of the store.

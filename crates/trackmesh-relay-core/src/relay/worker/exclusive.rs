@@ -8,6 +8,7 @@ use crate::handoff::WorkerRequest;
 use crate::node::Node;
 use crate::relay::RelayCore;
 use crate::slot::Slot;
+use crate::timer::Timer;
 use crate::{SessionId, Timestamp, WorkerId};
 
 impl RelayCore {
@@ -88,7 +89,10 @@ impl RelayCore {
             self.0.wake_worker_sessions();
         }
         let (node, worker_node) = (&mut self.0.node, &mut worker.engine.as_mut().expect(IS_NOT_RUNNING).node);
-        worker.shard = Some(self.0.role.forwarder.get_fan_out_mut().detach_worker(worker.id));
+        let shard = worker.shard.insert(self.0.role.forwarder.get_fan_out_mut().detach_worker(worker.id));
+        if shard.has_index_work() {
+            worker_node.context.schedule_work(Timer::Move);
+        }
         worker.commands.append(&mut node.mailbox.commands[worker.id.index()]);
         node.sessions.swap_worker_sessions(worker.id, &mut worker_node.sessions);
         node.context.joins.swap_worker_history(worker.id, &mut worker_node.context.joins);
@@ -99,16 +103,19 @@ impl RelayCore {
         worker_context.reactions.copy_shortage(&context.reactions, Slot::LOCAL);
     }
 
-    /// Moves `session` to `worker`, or to the core. That thread then reports it as writable.
-    /// It takes a step for each of the session's prefixes and cursors.
-    pub fn move_session(&mut self, now: Timestamp, session: SessionId, worker: Option<WorkerId>) {
+    /// Starts or continues to move `session` to `worker`, or to the core. Returns whether it is there, or has closed.
+    ///
+    /// A session with hundreds of cursors needs further calls, between which its target must run. Its output is then polled
+    /// on the new thread, which reports it as writable unless it already is.
+    pub fn try_move_session(&mut self, now: Timestamp, session: SessionId, worker: Option<WorkerId>) -> bool {
         let has_moved = self.0.update(now, |relay, node| {
-            let slot = node.find_slot(session).filter(|slot| node.sessions.find_worker(*slot) != worker);
-            slot.inspect(|slot| relay.forwarder.move_session(&mut node.context, *slot, worker)).is_some()
+            let slot = node.find_slot(session).filter(|slot| node.sessions.find_worker(*slot) != worker)?;
+            Some(relay.forwarder.try_move_session(&mut node.context, slot, worker))
         });
-        if has_moved {
+        if has_moved == Some(true) {
             self.0.move_session(session.into(), worker);
         }
+        has_moved != Some(false)
     }
 
     /// Returns whether [`RelayWorker::run`] would find records or route changes that the detached `worker` has not seen.

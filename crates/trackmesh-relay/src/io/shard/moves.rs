@@ -13,10 +13,14 @@ use crate::io::relay_state::{RelayState, SharedState};
 
 /// A section moves no further session after this time.
 const MAX_MOVE_DURATION: Duration = Duration::from_millis(1);
-/// The time between two sections of moves, as a multiple of the duration of the first. A session with thousands of
-/// cursors takes milliseconds, so moves that are not urgent must not cause the overload that they are to prevent.
+/// This many sessions of a shard may wait for their targets to index their cursors.
+const MAX_STARTED_MOVE_COUNT: usize = 32;
+/// The time between two sections of moves, as a multiple of the duration of the first. Moves that are not urgent must not
+/// cause the overload that they are to prevent.
 const MOVE_PAUSE_RATIO: u32 = 30;
 const URGENT_MOVE_PAUSE_RATIO: u32 = 2;
+/// The targets need at least this long for what a section has given them.
+const MIN_MOVE_PAUSE: Duration = Duration::from_millis(1);
 
 /// The selected sessions go to the `targets` in turn.
 #[derive(Clone, Debug)]
@@ -94,7 +98,7 @@ impl Shard {
         }
         let (end, duration) = *shared.last_move_section.lock();
         let ratio = if self.is_move_urgent { URGENT_MOVE_PAUSE_RATIO } else { MOVE_PAUSE_RATIO };
-        end + duration.min(4 * MAX_MOVE_DURATION) * ratio
+        end + (duration.min(4 * MAX_MOVE_DURATION) * ratio).max(MIN_MOVE_PAUSE)
     }
 
     /// Runs a section of moves if one is due, and the endpoint has had all input. Call it after [`Self::write_output`].
@@ -118,14 +122,21 @@ impl Shard {
 
     fn move_selected_sessions(&mut self, mut now: Timestamp, state: &mut RelayState) {
         let deadline = now + MAX_MOVE_DURATION;
+        let mut index = 0;
         while now < deadline
-            && let Some((id, target)) = self.moves.pop_front()
+            && index < MAX_STARTED_MOVE_COUNT
+            && let Some(&(id, target)) = self.moves.get(index)
         {
-            // A closed session stays for its `Close`.
-            if state.is_open(id) {
-                state.move_session(now, id, self.remove_socket(id), target);
-                now = read_clock();
+            if !state.is_open(id) {
+                // A closed session stays for its `Close`.
+                self.moves.remove(index);
+            } else if state.try_move_session(now, id, target) {
+                self.moves.remove(index);
+                state.move_socket(id, self.remove_socket(id), target);
+            } else {
+                index += 1;
             }
+            now = read_clock();
         }
         self.finish_orders();
     }
