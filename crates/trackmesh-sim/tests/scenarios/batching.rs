@@ -170,3 +170,23 @@ fn subscriber_with_a_short_max_lag_waits_for_no_batch_at_its_relay() -> Result<(
     ensure!(list_gaps(simulation, mesh.viewer).is_empty(), "the viewer has a gap");
     finish_tracks(simulation)
 }
+
+#[test]
+fn edge_with_many_hubs_reads_from_few_of_them() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let hubs = Vec::from_iter((0..12).map(|index| simulation.world.add_relay(&format!("hub-{index}"))));
+    let edges = Vec::from_iter((0..41).map(|index| add_edge(&mut simulation.world, index, 1_000)));
+    iproduct!(&edges, &hubs)
+        .for_each(|(edge, hub)| simulation.world.add_link(*edge, *hub, LinkConfig::default()));
+    for (index, origin) in edges[1..].iter().enumerate() {
+        let publisher = simulation.world.add_publisher(&format!("encoder-{index}"), &[*origin]);
+        simulation.publish_track(publisher, &format!("/league/match-{index}/score"), PATTERN);
+    }
+    simulation.run_for(seconds(4))?;
+    add_viewer(simulation, edges[0], "/league");
+    simulation.run_for(seconds(2))?;
+    let is_used = |hub: &&NodeId| simulation.world.get_metrics(**hub).gauges["outbound_routes"] > 0;
+    // The best of four hubs is never one of the last three.
+    check_at_most("hubs with routes", hubs.iter().filter(is_used).count(), hubs.len() - 3)?;
+    finish_tracks(simulation)
+}
