@@ -33,6 +33,7 @@ Each entry has one decision: its problem, the options with their numbers, and th
 - [Sealing and opening TLS records](tls-records.md)
 - [Transport](transport.md)
 - [When to flush](flush-policy.md)
+- [Batching from the publisher](batching.md)
 - [Dense edges at a goal](dense-edges.md)
 - [How often sessions send heartbeats](heartbeat-intervals.md)
 - [The memory of the cache](cache-memory.md)

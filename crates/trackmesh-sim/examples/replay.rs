@@ -51,6 +51,9 @@ struct Arguments {
     /// Makes every node report a shortage of CPU, so that none moves for lag
     #[arg(long)]
     no_moves: bool,
+    /// The utilization that the nodes which are not charged report for their machines. From 0.23, a large mesh batches
+    #[arg(long)]
+    host_busy_ratio: Option<f32>,
     /// The first second that is printed
     #[arg(long, default_value_t = 1)]
     first_second: u64,
@@ -66,6 +69,9 @@ fn main() -> Result<()> {
     let (arguments, trace) = (Arguments::parse(), Trace::read(std::io::stdin().lock())?);
     let mut replay = Replay::new(&trace, arguments.seed)?;
     let world = &mut replay.world;
+    if let Some(ratio) = arguments.host_busy_ratio {
+        world.report_host_busy_ratio(ratio);
+    }
     if arguments.no_moves {
         world.report_permanent_cpu_shortage();
     }
