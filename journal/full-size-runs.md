@@ -141,3 +141,9 @@ The mean join of the slowest 1% took 434 ms: 193 on links, 106 until a hub read 
 Hubs and cores started workers in the slow seconds, and those waited 125 s for the lock. Whether they helped or caused the delay needs a run with `threads = 1`.
 
 Next: hubs' input queues are the largest wait that is no link; the opening's routing flood sets the worst second; and edges use three fifths of the relay CPU.
+
+## Fourth question
+
+Since then, loaded meshes batch their records from the publisher, the sections have another schedule with one rule for starting workers, slow links are no longer closed, and sparse moves are paced.
+Each was built against what the runs above showed, and tried on at most 230 relays. Do `origins` and `double` now have no violation, do workers still cost anything against `threads = 1`, and how much relay CPU is left of `a244c1b`'s on the same hosts?
+A rehearsal on 25 hosts missed the last regression, so this needs the 250. Whether a host now carries 5,000 viewers of the cup final with CPU stolen is a question of single hosts, which 52 answer.
