@@ -57,6 +57,12 @@ impl<T> TurnQueue<T> {
         self.push_count += 1;
     }
 
+    /// Returns a link's task ahead of its turn.
+    pub fn pop_link(&mut self) -> Option<T> {
+        let queues = &mut self.queues[..=Priority::Link as usize];
+        queues.iter_mut().find_map(VecDeque::pop_front).map(|(_, task)| task)
+    }
+
     /// A `Normal` task is returned after every task that was pushed before it.
     pub fn pop(&mut self) -> Option<T> {
         let turn_index = self.pop_count % PRIORITY_TURN_INTERVAL;

@@ -162,6 +162,8 @@ pub(super) struct Shard {
     /// An element of either queue is stale unless its entry says that it is queued.
     transfer_queue: TurnQueue<Task>,
     output_queue: TurnQueue<SessionId>,
+    /// The input of subscribers that the links have had no turn for.
+    client_input_bytes: usize,
     input: MessageBatch<Input>,
     output: MessageBatch<SessionId>,
     /// The output of earlier calls, oldest first, and their emptied buffers.
@@ -215,6 +217,7 @@ impl Shard {
             entries,
             transfer_queue,
             output_queue,
+            client_input_bytes: 0,
             input,
             output,
             unwritten_output: VecDeque::new(),

@@ -17,6 +17,8 @@ use crate::io::turn_queue::Priority;
 /// Far less than the large writes of a round, so that a relay does not read more video than it can forward.
 const INPUT_BYTES_PER_ROUND: usize = 256 * 1024;
 const READS_PER_ROUND: usize = 128;
+/// This much of subscribers' input has about four edits, which take half as long as a full read of small records.
+const CLIENT_BYTES_PER_LINK_TURN: usize = 256;
 /// The output of this many calls takes about as long to write as an exclusive section lasts.
 const MAX_UNWRITTEN_CALL_COUNT: usize = 4;
 /// Each takes about 2 µs.
@@ -65,12 +67,22 @@ impl Shard {
             self.transfer_queue.push(Task::Barrier, Priority::Normal);
         }
         for _ in 0..READS_PER_ROUND {
-            match self.may_read().then(|| self.transfer_queue.pop()).flatten() {
+            match self.may_read().then(|| self.pop_transfer()).flatten() {
                 Some(Task::Transfer(id)) => self.run_transfer(now, id),
                 Some(Task::Barrier) => self.input.push(Input::Barrier),
                 None => break,
             }
         }
+    }
+
+    /// Edits cost far more for each byte than records, so a share of the turns alone would let them starve the links.
+    fn pop_transfer(&mut self) -> Option<Task> {
+        if let Some(byte_count) = self.client_input_bytes.checked_sub(CLIENT_BYTES_PER_LINK_TURN) {
+            let task = self.transfer_queue.pop_link();
+            self.client_input_bytes = if task.is_some() { byte_count } else { 0 };
+            return task.or_else(|| self.transfer_queue.pop());
+        }
+        self.transfer_queue.pop()
     }
 
     /// Sockets are read at the start of a round, once the endpoint has had all earlier input. Any further backlog stays
@@ -147,6 +159,7 @@ impl Shard {
         }
         let result = entry.socket.connection.read(|input| {
             entry.socket.cost.add_read(now, input.len());
+            self.client_input_bytes += if entry.socket.is_link { 0 } else { input.len() };
             self.input.payloads.extend_from_slice(input);
             self.input.push(Input::Bytes(id));
         });
