@@ -222,17 +222,20 @@ impl Relay {
         // A publisher that moves makes every relay list its tracks again, which adds to a shortage of CPU beyond its origin.
         let origin_session = scope.get_origin().and_then(|origin| self.neighbours.get(&origin));
         let is_origin = |slot| origin_session.is_some_and(|session| Slot::from(*session) == slot);
+        let upstream_slot = inbound_state.find_upstream_slot(scope);
+        let is_shortage_remote =
+            upstream_slot.is_some_and(|slot| context.reactions.is_behind(slot) && !is_origin(slot));
         if reports.sources.insert((scope.get_origin(), source_id))
-            && !self.balancer.has_saturated_upstreams
-            && let Some(slot) = inbound_state.find_upstream_slot(scope)
-            && (!context.reactions.is_behind(slot) || is_origin(slot))
+            && !(self.balancer.has_saturated_upstreams || is_shortage_remote)
+            && let Some(slot) = upstream_slot
             && context.reactions.try_spend(slot, 1)
         {
             context.try_send_message(slot, build_message(scope, source_id));
         }
         // Any publisher of that origin may have a standby session here. The full path may delay both its
         // announcements and the report above.
-        if reports.origins.insert(scope.get_origin()) {
+        // Its move bypasses one saturated hub, but adds to the work of all others.
+        if !(is_shortage_remote && self.balancer.is_shortage_widespread) && reports.origins.insert(scope.get_origin()) {
             for slot in inbound_state
                 .fan_in
                 .iter_publishers()
