@@ -57,7 +57,7 @@ struct Arguments {
     /// The first second that is printed
     #[arg(long, default_value_t = 1)]
     first_second: u64,
-    /// Prints each join that takes at least this many milliseconds
+    /// Prints each join and late notice that takes at least this many milliseconds
     #[arg(long, default_value_t = u64::MAX, hide_default_value = true)]
     slow_join_ms: u64,
     /// Seed of the simulator
@@ -97,9 +97,17 @@ fn main() -> Result<()> {
         }
         let totals = replay.run_until(seconds(second))?;
         let world = &mut replay.world;
-        for join in totals.joins.iter().filter(|join| join.wait >= millis(arguments.slow_join_ms)) {
-            let (name, time, wait) = (world.get_name(join.subscriber), join.requested_at, join.wait);
-            println!("join {name} {} at {} ms: {} ms", join.track, time.as_millis(), wait.as_millis());
+        let waits = [("join", &totals.joins), ("notice", &totals.late_notices)];
+        for (kind, wait) in waits.iter().flat_map(|(kind, waits)| waits.iter().map(move |wait| (kind, wait)))
+        {
+            if wait.duration >= millis(arguments.slow_join_ms) {
+                let [time_ms, duration_ms] = [wait.started_at, wait.duration].map(|time| time.as_millis());
+                println!(
+                    "{kind} {} {} at {time_ms} ms: {duration_ms} ms",
+                    world.get_name(wait.subscriber),
+                    wait.track
+                );
+            }
         }
         let mut add_value =
             |name: String, value: u64| *rows.entry(name).or_default().entry(second).or_default() += value;
@@ -110,6 +118,7 @@ fn main() -> Result<()> {
             ("frames", totals.frame_count),
             ("gaps", totals.gap_count),
             ("interruptions", totals.interruption_count),
+            ("late notices", totals.late_notices.len()),
             ("lost tracks", totals.lost_track_count),
             ("timeouts", totals.timeout_count),
             ("delay p50, ms", totals.get_delay(0.5).as_millis() as usize),

@@ -22,6 +22,8 @@ const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
 const START_DELAY: Duration = seconds(2);
 /// Frames and events that are due within one step are issued together.
 const STEP: Micros = 5 * MILLISECOND;
+/// A running track with a frame due must have a frame or a notice within this time (P4).
+const NOTICE_TIMEOUT: Duration = seconds(3);
 
 /// Relays have the same index in the world as in the trace.
 pub struct Replay<'a> {
@@ -38,18 +40,20 @@ pub struct Replay<'a> {
     due_frames: BinaryHeap<Reverse<(Micros, usize, u64)>>,
     /// The number of the frame that each subscriber must get next, unless a notice precedes it.
     expected_frames: FxHashMap<(NodeId, Epoch), u64>,
+    /// Since when each running track has had a frame due, and neither a frame nor a notice.
+    silence_starts: FxHashMap<(NodeId, Epoch), Timestamp>,
     /// Each subscriber's prefixes, with the time of their addition and the tracks that have had a frame since.
     interests: FxHashMap<NodeId, Vec<(Prefix, Timestamp, FxHashSet<Path>)>>,
 }
 
-/// The first frame of a track that an edit has newly covered.
+/// The first frame of a track that an edit has newly covered, or a late notice.
 #[derive(Debug)]
-pub struct Join {
+pub struct Wait {
     pub subscriber: NodeId,
     pub track: Path,
-    /// The time of the edit in the trace, or the track's start if that is later.
-    pub requested_at: Duration,
-    pub wait: Duration,
+    /// The time in the trace: that of the edit or the track's start, or that of the frame which was due.
+    pub started_at: Duration,
+    pub duration: Duration,
 }
 
 /// What happened in one period.
@@ -63,8 +67,10 @@ pub struct Totals {
     pub timeout_count: usize,
     /// The age of each delivered group start that follows another frame of its track, in ascending order.
     pub delays: Vec<Duration>,
-    /// In ascending order of `wait`.
-    pub joins: Vec<Join>,
+    /// In ascending order of `duration`.
+    pub joins: Vec<Wait>,
+    /// The silences that have ended after more than 3 s.
+    pub late_notices: Vec<Wait>,
 }
 
 impl Totals {
@@ -73,7 +79,7 @@ impl Totals {
     }
 
     pub fn get_join_wait(&self, quantile: f64) -> Duration {
-        find_quantile(&self.joins, quantile).map_or(Duration::ZERO, |join| join.wait)
+        find_quantile(&self.joins, quantile).map_or(Duration::ZERO, |join| join.duration)
     }
 }
 
@@ -121,6 +127,7 @@ impl<'a> Replay<'a> {
             handles,
             due_frames,
             expected_frames,
+            silence_starts: FxHashMap::default(),
             interests: FxHashMap::default(),
         })
     }
@@ -145,7 +152,7 @@ impl<'a> Replay<'a> {
             self.write_due_frames(self.time)?;
         }
         totals.delays.sort_unstable();
-        totals.joins.sort_by_key(|join| join.wait);
+        totals.joins.sort_by_key(|join| join.duration);
         Ok(totals)
     }
 
@@ -224,10 +231,15 @@ impl<'a> Replay<'a> {
             }
             Observation::Subscriber(Event::Gap(gap)) => {
                 totals.gap_count += 1;
+                self.end_silence(totals, node, &gap.track, gap.epoch);
                 self.expected_frames.remove(&(node, gap.epoch));
             }
-            Observation::Subscriber(Event::TrackInterrupted { .. }) => totals.interruption_count += 1,
-            Observation::Subscriber(Event::TrackEnded { epoch, reason, .. }) => {
+            Observation::Subscriber(Event::TrackInterrupted { track, epoch, .. }) => {
+                totals.interruption_count += 1;
+                self.end_silence(totals, node, &track, epoch);
+            }
+            Observation::Subscriber(Event::TrackEnded { track, epoch, reason, .. }) => {
+                self.end_silence(totals, node, &track, epoch);
                 totals.lost_track_count += usize::from(reason == EndReason::Lost);
                 self.expected_frames.remove(&(node, epoch));
             }
@@ -240,6 +252,24 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
+    fn end_silence(&mut self, totals: &mut Totals, subscriber: NodeId, track: &Path, epoch: Epoch) {
+        if let Some(start) = self.silence_starts.remove(&(subscriber, epoch))
+            && self.world.now() > start + NOTICE_TIMEOUT
+        {
+            totals.late_notices.push(self.build_wait(subscriber, track, start));
+        }
+    }
+
+    fn build_wait(&self, subscriber: NodeId, track: &Path, start: Timestamp) -> Wait {
+        let started_at = start.duration_since(Timestamp::ZERO + START_DELAY);
+        Wait {
+            subscriber,
+            track: track.clone(),
+            started_at,
+            duration: self.world.now().duration_since(start),
+        }
+    }
+
     fn check_frame(&mut self, totals: &mut Totals, node: NodeId, frame: &Frame) -> Result<()> {
         let (index, number) = identify_payload(&frame.payload).context("the payload has no header")?;
         let (publication, track) = (&self.trace.publications[index], &frame.track);
@@ -250,6 +280,11 @@ impl<'a> Replay<'a> {
             "{track} has frame {number}, expected {expected:?}"
         );
         totals.frame_count += 1;
+        self.end_silence(totals, node, track, frame.epoch);
+        if number + 1 < publication.frame_count {
+            let due_at = Timestamp::from_micros(publication.get_frame_time(number + 1)) + START_DELAY;
+            self.silence_starts.insert((node, frame.epoch), due_at.max(self.world.now()));
+        }
         if expected.is_none()
             && let Some((_, added_at, tracks)) = self
                 .interests
@@ -260,12 +295,7 @@ impl<'a> Replay<'a> {
             && tracks.insert(track.clone())
         {
             let start = (*added_at).max(Timestamp::from_micros(publication.start) + START_DELAY);
-            totals.joins.push(Join {
-                subscriber: node,
-                track: track.clone(),
-                requested_at: start.duration_since(Timestamp::ZERO + START_DELAY),
-                wait: self.world.now().duration_since(start),
-            });
+            totals.joins.push(self.build_wait(node, track, start));
         }
         if expected.is_some() && publication.is_group_start(number) {
             let written_at = Timestamp::from_micros(publication.get_frame_time(number)) + START_DELAY;
