@@ -19,6 +19,8 @@ const MAX_RATE_SEGMENTS: usize = 64;
 const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Until a second keyframe is due, the first is spread over this time, and adds at most a quarter to the rate.
 const GROUP_DURATION: Duration = Duration::from_secs(2);
+/// A track of small records has about this many within its retention.
+const MAX_PREFETCHED_SEGMENTS: usize = 16;
 
 /// The size of a record is estimated from this many segments, since one may hold only a keyframe.
 const SIZE_SEGMENT_COUNT: usize = 4;
@@ -324,6 +326,22 @@ impl Log {
     pub fn prefetch_list(&self) {
         self.prefetch_newest();
         self.segments.front().inspect(|owned| prefetch(*owned));
+    }
+
+    /// Prefetches the newest segment, and what [`Self::prefetch_segment`] reads for a recent record.
+    #[inline]
+    pub fn prefetch_recent_list(&self) {
+        self.prefetch_newest();
+        self.segments.iter().rev().step_by(3).take(3).for_each(prefetch);
+    }
+
+    /// Prefetches the last segment that starts at or before `seq`, if that is among the recent ones.
+    #[inline]
+    pub fn prefetch_segment(&self, seq: Seq) -> Option<&Arc<Segment>> {
+        let owned =
+            self.segments.iter().rev().take(MAX_PREFETCHED_SEGMENTS).find(|owned| owned.first_seq <= seq)?;
+        prefetch(&*owned.segment);
+        Some(&owned.segment)
     }
 
     /// Prefetches what [`Self::adopt_segment`] changes.

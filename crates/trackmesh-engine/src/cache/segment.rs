@@ -381,7 +381,13 @@ impl Segment {
     }
 
     #[inline]
-    pub(super) fn get(self: &Arc<Self>, seq: Seq) -> Option<CachedRecord<'_>> {
+    pub fn prefetch_entries(&self, seq: Seq) {
+        let index = (seq - self.first_seq).min(MAX_CAPACITY as u64) as usize;
+        [index.saturating_sub(1), index + 7].into_iter().for_each(|index| self.buffer.prefetch(0, 0, index));
+    }
+
+    #[inline]
+    pub fn get(self: &Arc<Self>, seq: Seq) -> Option<CachedRecord<'_>> {
         self.seqs().contains(&seq).then(|| self.get_by_index((seq - self.first_seq) as usize))
     }
 }

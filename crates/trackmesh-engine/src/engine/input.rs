@@ -295,7 +295,10 @@ impl<R: Role> Engine<R> {
                 self.report_link_delays(slot, 0);
             }
             (Message::Session(SessionMessage::Health(health)), true) if session.has_relay_peer() => {
-                session.peer_health = health
+                session.peer_health = health;
+                if let Some(responder) = self.role.get_responder_mut(slot) {
+                    responder.set_peer_shortage(health.is_short_of_cpu);
+                }
             }
             (Message::Session(SessionMessage::Limits { max_entries, max_share_prefixes, max_lag }), true)
                 if session.has_relay_peer() =>

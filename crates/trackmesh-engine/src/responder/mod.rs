@@ -20,6 +20,7 @@ mod overdue;
 mod pauses;
 mod request_times;
 mod resume_cursors;
+mod rounds;
 mod scheduler;
 mod send;
 mod snapshot;
@@ -64,6 +65,7 @@ pub struct Responder {
     policy: ResponderPolicy,
     /// In [`crate::wire::Chunk::DELAY_UNIT`] (L6).
     link_delay: u8,
+    is_peer_short_of_cpu: bool,
     state: DirectionState,
     edit_validator: EditValidator,
     classes: ClassSet,
@@ -238,6 +240,7 @@ impl Responder {
             parked_tracks: Vec::new(),
             grant_edits: Vec::new(),
             link_delay: 0,
+            is_peer_short_of_cpu: false,
             leases: BTreeMap::new(),
             park_times: BTreeMap::new(),
             overdue_routes: BTreeMap::new(),
@@ -270,6 +273,10 @@ impl Responder {
 
     pub fn set_link_delay(&mut self, link_delay: u8) {
         self.link_delay = link_delay;
+    }
+
+    pub fn set_peer_shortage(&mut self, is_short_of_cpu: bool) {
+        self.is_peer_short_of_cpu = is_short_of_cpu;
     }
 
     pub fn get_state(&self) -> &DirectionState {

@@ -52,18 +52,21 @@ impl Responder {
                 return;
             }
             context.budget.spend(Work::Visit, entries.len());
-            entries.iter().for_each(|entry| self.cursors.prefetch(*entry));
-            // A cursor that has been parked keeps its rank until its turn.
-            let cursors = entries.iter().map(|entry| &self.cursors[*entry]);
+            entries.iter().for_each(|(entry, _)| self.cursors.prefetch(*entry));
+            // A cursor that has been parked stays queued until its turn.
+            let cursors = entries.iter().map(|(entry, wait)| (&self.cursors[*entry], *wait));
             let cursors = SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(
-                cursors.filter(|cursor| cursor.routes.has_live_stream()),
+                cursors.filter(|(cursor, _)| cursor.routes.has_live_stream()),
             );
-            cursors.iter().for_each(|cursor| prefetch(&store[cursor.track]));
-            cursors.iter().for_each(|cursor| store[cursor.track].log.prefetch_list());
-            // In a loop that does nothing else, the misses of several logs overlap.
-            let waits = cursors.iter().map(|cursor| store[cursor.track].estimate_wait(now, cursor.next_seq));
-            for (cursor, wait) in cursors.iter().zip(SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(waits)) {
-                let (track, wait) = (&store[cursor.track], wait.min(now.duration_since(cursor.changed_at)));
+            cursors.iter().for_each(|(cursor, _)| prefetch(&store[cursor.track].alias));
+            for (cursor, wait) in cursors {
+                let track = &store[cursor.track];
+                // A cursor stays in the rounds after it has sent all its records.
+                if wait.is_some() && cursor.next_seq >= track.known_end {
+                    continue;
+                }
+                let wait = wait.unwrap_or_else(|| track.estimate_wait(now, cursor.next_seq));
+                let wait = wait.min(now.duration_since(cursor.changed_at));
                 let delay = track.queue_delay.saturating_add(Chunk::encode_delay(wait));
                 for scope in cursor.routes.iter_live_scopes() {
                     insert_max_delay(&mut self.overdue_routes, (scope, track.alias), delay);

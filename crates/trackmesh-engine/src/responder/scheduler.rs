@@ -4,7 +4,7 @@ use crate::budget::SLICE_LENGTH;
 use crate::recent_chunks::ChunkId;
 use crate::store::Track;
 use crate::{Rate, Timestamp};
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
@@ -15,12 +15,13 @@ use smallvec::SmallVec;
 
 use super::backlog_trend::BacklogTrend;
 use super::cursor_flags::CursorFlags;
+use super::rounds::{Rounds, Turn};
 use crate::store::{EntryId, PREFETCH_LENGTH};
 
 /// A session that has had a backlog for this long may rank its cursors.
 const RANKING_DELAY: Duration = Duration::from_millis(50);
-/// The length of a round of [`Ranking::Late`]. A cursor's turn then has the records of at least this time.
-const ROUND_DURATION: Duration = Duration::from_millis(250);
+/// In [`Ranking::Late`], a cursor enters the rounds once its next record has waited this long.
+const MIN_LATE_WAIT: Duration = Duration::from_millis(500);
 /// A ranked cursor that is not served for this long is starved (D16).
 const STARVATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A ranked cursor yields after about this many bytes.
@@ -70,9 +71,10 @@ impl Class {
 enum Ranking {
     #[default]
     None,
-    /// The CPU is the limit, so turns must be long (`journal/late-ranking.md`). A cursor is ranked once it has missed a
-    /// round or lags by two. While any is ranked, the others get one turn in each round.
+    /// The CPU is the limit, so turns must be long. The cursors that lag are in [`Rounds`], and follow the others.
     Late,
+    /// The same while those rounds are slow. Every cursor then enters them, and stays until it has nothing to send.
+    Rounds,
     /// The link is the limit.
     All,
 }
@@ -88,6 +90,16 @@ struct Rank {
     rate_deadline: Timestamp,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+enum Source {
+    #[default]
+    Queue,
+    /// The same for a cursor that enters the rounds.
+    LateQueue,
+    Ranked(Rank),
+    Ring(Turn),
+}
+
 /// One pass over the ranked cursors that have not been served since the previous pass began.
 #[derive(Debug, Default)]
 struct StarvationScan {
@@ -95,6 +107,16 @@ struct StarvationScan {
     /// The scheduler's, at `started_at`.
     ticket_count: u64,
     remaining_tickets: Range<u64>,
+}
+
+/// What a cursor has written in its turn.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct TurnOutput {
+    pub byte_count: usize,
+    /// Whether more records are ready.
+    pub has_more: bool,
+    /// Whether the batch had no capacity for the rest of the turn.
+    pub is_interrupted: bool,
 }
 
 /// The cursors that may have records to send. Each is in at most one queue.
@@ -112,12 +134,7 @@ pub(super) struct Scheduler {
     pub backlog_trend: BacklogTrend,
     /// One for each class of records.
     queues: [VecDeque<EntryId>; 3],
-    /// How many cursors at the front of the live queue belong to the current round.
-    round_length: usize,
-    round_end: Timestamp,
-    /// [`Self::get_virtual_time`] at the start of the current round, and how far it advanced in the previous one.
-    round_start_time: (Reverse<u8>, u128),
-    round_progress: u128,
+    rounds: Rounds,
     /// Since when the session has had a backlog.
     saturated_at: Option<Timestamp>,
     /// The live and backlog cursors of a saturated session, by rank and by when they were queued.
@@ -132,8 +149,8 @@ pub(super) struct Scheduler {
     recovery_tag: u64,
     /// Whether the last cursor was popped in order of `recovery_tag`.
     is_recovery_turn: bool,
-    /// That of the last cursor popped, if it was ranked.
-    popped_rank: Option<Rank>,
+    /// Where the last cursor was popped from.
+    source: Source,
     /// For each class: how far it is ahead of its share.
     virtual_times: [u64; 4],
 }
@@ -144,24 +161,33 @@ fn get_rate(track: &Track) -> u64 {
     rate.to_bytes_per_second() as u64
 }
 
+/// Like [`get_rate`], but for a track that may have a backlog and no new records.
+#[inline]
+fn get_drain_rate(now: Timestamp, track: &Track) -> u64 {
+    let is_idle = track.log.get_last_write().is_some_and(|time| now >= time + IDLE_TRACK_TIMEOUT);
+    let cached_bytes = if is_idle { track.log.count_allocated_bytes() as u64 } else { 0 };
+    get_rate(track).max(cached_bytes / IDLE_TRACK_DRAIN_SECONDS)
+}
+
 impl Scheduler {
     /// Selects the cursors that are ranked in the next batch.
     #[inline]
     pub fn update_ranking(&mut self, now: Timestamp, is_limited_by_cpu: impl FnOnce() -> bool) {
         self.ranking = match self.saturated_at.is_some_and(|time| now >= time + RANKING_DELAY) {
-            true if is_limited_by_cpu() => Ranking::Late,
-            true => Ranking::All,
             false => Ranking::None,
+            true if !is_limited_by_cpu() => Ranking::All,
+            true if self.rounds.is_slow(now) => Ranking::Rounds,
+            true => Ranking::Late,
         };
-        if self.ranking != Ranking::Late {
-            self.round_length = 0;
+        if self.ranking == Ranking::All {
+            self.queues[Class::Live as usize].extend(self.rounds.drain());
         }
     }
 
-    /// Returns whether new records queue their cursors, because their chunks would overtake the ranked ones.
+    /// Returns whether new records queue their cursors, because their chunks would overtake the cursors that lag.
     #[inline]
     pub fn is_ranking(&self) -> bool {
-        self.ranking == Ranking::All || (self.ranking == Ranking::Late && self.has_ranked_cursors())
+        matches!(self.ranking, Ranking::All | Ranking::Rounds)
     }
 
     #[inline]
@@ -186,34 +212,74 @@ impl Scheduler {
         }
     }
 
-    /// Queues the cursor that was last popped again, after it has written `byte_count` bytes.
-    ///
-    /// In an overload, a track's weight within its priority is the inverse square of its rate, so small tracks suffer last.
+    /// Returns the bytes after which the cursor that was last popped yields. `get_wait` gives that of its next record.
     #[inline]
-    pub fn requeue(
+    pub fn start_turn(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        track: &Track,
+        get_wait: impl FnOnce() -> Duration,
+    ) -> usize {
+        match (self.source, self.ranking) {
+            (Source::Ring(turn), _) => self.rounds.count_free_bytes(turn, get_drain_rate(now, track)),
+            (Source::Ranked(_), _) => RANKED_QUANTUM_BYTES,
+            (_, Ranking::Rounds) => {
+                self.source = Source::LateQueue;
+                self.rounds.count_first_bytes(track.metadata.priority, get_rate(track))
+            }
+            // A join sends one record at a time, so that every first frame precedes any backlog.
+            _ if class == Class::Join => 1,
+            (_, Ranking::Late) if get_wait() >= MIN_LATE_WAIT => {
+                self.source = Source::LateQueue;
+                usize::MAX
+            }
+            _ => usize::MAX,
+        }
+    }
+
+    /// Queues the cursor that was last popped again, if it needs another turn. Returns whether it does.
+    #[inline]
+    pub fn finish_turn(
         &mut self,
         now: Timestamp,
         class: Class,
         entry: EntryId,
+        track: &Track,
+        output: TurnOutput,
+    ) -> bool {
+        let TurnOutput { byte_count, has_more, is_interrupted } = output;
+        match self.source {
+            Source::Ring(turn) if is_interrupted => self.rounds.suspend_turn(turn, byte_count),
+            Source::Ring(turn) => {
+                let is_kept = has_more || (byte_count > 0 && self.ranking == Ranking::Rounds);
+                self.rounds.finish_turn(now, turn, is_kept);
+                return is_kept;
+            }
+            Source::LateQueue if has_more || byte_count > 0 => {
+                self.rounds.push(now, track.metadata.priority, entry)
+            }
+            _ if !has_more => return false,
+            Source::Ranked(rank) => self.advance_rank(now, rank, entry, byte_count, track),
+            Source::Queue | Source::LateQueue => self.queues[class as usize].push_back(entry),
+        }
+        true
+    }
+
+    /// In an overload, a track's weight within its priority is the inverse square of its rate, so small tracks suffer last.
+    fn advance_rank(
+        &mut self,
+        now: Timestamp,
+        mut rank: Rank,
+        entry: EntryId,
         byte_count: usize,
         track: &Track,
-        get_wait: impl FnOnce() -> Duration,
     ) {
-        let mut rank = match (self.ranking, self.popped_rank) {
-            (Ranking::Late | Ranking::All, Some(rank)) => rank,
-            (Ranking::Late, None) if class != Class::Join && get_wait() >= 2 * ROUND_DURATION => {
-                self.build_first_rank(now, track)
-            }
-            _ => return self.queues[class as usize].push_back(entry),
-        };
-        let mut rate = get_rate(track);
+        let rate = get_rate(track);
         let duration = Duration::from_micros(byte_count as u64 * 1_000_000 / rate);
         rank.rate_deadline = (rank.rate_deadline + duration).min(now + duration + RATE_TOLERANCE);
         if self.is_recovery_turn {
-            if track.log.get_last_write().is_some_and(|time| now >= time + IDLE_TRACK_TIMEOUT) {
-                rate = rate.max(track.log.count_allocated_bytes() as u64 / IDLE_TRACK_DRAIN_SECONDS);
-            }
-            rank.recovery_tag += byte_count as u64 * 1_000_000 / rate;
+            rank.recovery_tag += byte_count as u64 * 1_000_000 / get_drain_rate(now, track);
         } else {
             rank.overload_tag.1 += byte_count as u128 * u128::from(rate).pow(2);
         }
@@ -223,18 +289,12 @@ impl Scheduler {
     /// Returns whether the cursor that was last popped had a rank.
     #[inline]
     pub fn is_ranked_turn(&self) -> bool {
-        self.popped_rank.is_some()
+        matches!(self.source, Source::Ranked(_))
     }
 
-    /// Returns the bytes after which the cursor that was last popped yields.
     #[inline]
-    pub fn get_quantum(&self, class: Class) -> usize {
-        match (class, self.popped_rank) {
-            // A join sends one record at a time, so that every first frame precedes any backlog.
-            (Class::Join, _) => 1,
-            (_, Some(_)) if self.ranking != Ranking::Late => RANKED_QUANTUM_BYTES,
-            _ => usize::MAX,
-        }
+    pub fn is_ring_turn(&self) -> bool {
+        matches!(self.source, Source::Ring(_))
     }
 
     fn insert_ranked(&mut self, rank: Rank, entry: EntryId) {
@@ -250,58 +310,24 @@ impl Scheduler {
         Rank { overload_tag, recovery_tag: self.recovery_tag, rate_deadline: now + RATE_TOLERANCE }
     }
 
-    /// Returns how many cursors from the front of the queue of `class` precede every ranked one.
+    /// Returns whether the queue of `class` has the next turn.
     #[inline]
-    fn count_unranked_turns(&self, class: Class) -> usize {
-        match class {
-            Class::Live if self.has_ranked_cursors() => self.round_length,
-            Class::Backlog if self.has_ranked_cursors() => 0,
-            _ => self.queues[class as usize].len(),
-        }
+    fn is_queue_next(&self, class: Class) -> bool {
+        !self.queues[class as usize].is_empty() && (class == Class::Join || self.by_ticket.is_empty())
     }
 
+    /// [`Self::start_turn`] and [`Self::finish_turn`] must follow.
     #[inline]
-    pub fn pop<'a>(
-        &mut self,
-        now: Timestamp,
-        class: Class,
-        get_track: impl Fn(EntryId) -> &'a Track,
-    ) -> Option<EntryId> {
-        self.popped_rank = None;
-        if self.count_unranked_turns(class) > 0 {
-            let entry = self.queues[class as usize].pop_front()?;
-            self.round_length = self.round_length.saturating_sub((class == Class::Live).into());
-            if class == Class::Join
-                || !self.has_ranked_cursors()
-                || !self.try_rank(now, entry, get_track(entry))
-            {
-                return Some(entry);
-            }
+    pub fn pop(&mut self, now: Timestamp, class: Class) -> Option<EntryId> {
+        self.source = Source::Queue;
+        if class == Class::Join || self.is_queue_next(class) {
+            self.queues[class as usize].pop_front()
+        } else if let Some(turn) = self.rounds.start_turn(now, class == Class::Backlog) {
+            self.source = Source::Ring(turn);
+            Some(turn.entry)
+        } else {
+            self.pop_ranked(now, class)
         }
-        self.pop_ranked(now, class)
-    }
-
-    /// Ranks a cursor of the current round, unless its turn in each round is within its share. Returns whether it did.
-    fn try_rank(&mut self, now: Timestamp, entry: EntryId, track: &Track) -> bool {
-        let rate = get_rate(track);
-        let round_cost = u128::from(rate).pow(3) * ROUND_DURATION.as_millis() / 1_000;
-        let is_within_share = match track.metadata.priority.cmp(&self.get_virtual_time().0.0) {
-            Ordering::Greater => true,
-            Ordering::Equal => self.backlog_trend.is_shrinking() || round_cost <= self.round_progress,
-            Ordering::Less => false,
-        };
-        if !is_within_share {
-            let mut rank = self.build_first_rank(now, track);
-            rank.overload_tag.1 += round_cost;
-            self.insert_ranked(rank, entry);
-        }
-        !is_within_share
-    }
-
-    /// Returns the highest priority among the ranked cursors, and its start tag.
-    fn get_virtual_time(&self) -> (Reverse<u8>, u128) {
-        let priority = self.by_rank.first().map_or(Reverse(0), |key| key.0.0);
-        (priority, self.start_tags.get(&priority).copied().unwrap_or(0))
     }
 
     fn pop_ranked(&mut self, now: Timestamp, class: Class) -> Option<EntryId> {
@@ -314,7 +340,7 @@ impl Scheduler {
             _ => None,
         };
         let (ticket, (rank, entry)) = self.by_ticket.remove_entry(&ticket?)?;
-        self.popped_rank = Some(rank);
+        self.source = Source::Ranked(rank);
         match class {
             Class::Live if self.is_recovery_turn => self.recovery_tag = rank.recovery_tag,
             Class::Live => _ = self.start_tags.insert(rank.overload_tag.0, rank.overload_tag.1),
@@ -325,21 +351,32 @@ impl Scheduler {
         Some(entry)
     }
 
+    /// Returns whether a cursor is ranked, or in the rounds.
     #[inline]
     pub fn has_ranked_cursors(&self) -> bool {
-        !self.by_ticket.is_empty()
+        !(self.by_ticket.is_empty() && self.rounds.is_empty())
     }
 
-    /// Returns the next ranked cursors that have waited for [`STARVATION_INTERVAL`]. Each is returned once in that time.
-    pub fn poll_starved(&mut self, now: Timestamp) -> SmallVec<[EntryId; PREFETCH_LENGTH]> {
-        let scan = &mut self.starvation_scan;
+    /// Returns the next cursors that have had no turn for a while. Each is returned once in [`STARVATION_INTERVAL`].
+    /// One that is in the rounds has the time since its last turn.
+    pub fn poll_starved(
+        &mut self,
+        now: Timestamp,
+    ) -> SmallVec<[(EntryId, Option<Duration>); PREFETCH_LENGTH]> {
+        let (scan, max_length) = (&mut self.starvation_scan, PREFETCH_LENGTH.min(SLICE_LENGTH));
+        let entries =
+            std::iter::from_fn(|| self.rounds.poll_starved(now).map(|(entry, wait)| (entry, Some(wait))));
+        let entries = SmallVec::from_iter(entries.take(max_length));
+        if !entries.is_empty() {
+            return entries;
+        }
         if scan.remaining_tickets.is_empty() && now >= scan.started_at + STARVATION_INTERVAL {
             let remaining_tickets = 0..scan.ticket_count + 1;
             *scan = StarvationScan { started_at: now, ticket_count: self.ticket_count, remaining_tickets };
+            self.rounds.restart_scan();
         }
         let mut cursors = self.by_ticket.range(scan.remaining_tickets.clone());
-        let entries =
-            cursors.by_ref().take(PREFETCH_LENGTH.min(SLICE_LENGTH)).map(|(_, (_, entry))| *entry).collect();
+        let entries = cursors.by_ref().take(max_length).map(|(_, (_, entry))| (*entry, None)).collect();
         scan.remaining_tickets.start =
             cursors.next().map_or(scan.remaining_tickets.end, |(ticket, _)| *ticket);
         entries
@@ -351,44 +388,21 @@ impl Scheduler {
         self.backlog_trend.update(now, sent_size);
     }
 
-    /// Ranks a slice of the queued cursors that [`Ranking`] selects, and starts a round if that is due.
+    /// Moves a slice of the cursors to where [`Ranking`] expects them.
     #[inline]
     pub fn rank_cursors<'a>(&mut self, now: Timestamp, get_track: impl Fn(EntryId) -> &'a Track) {
-        let is_round_due = self.ranking == Ranking::Late && now >= self.round_end;
-        let live_count = match self.ranking {
-            Ranking::None => return,
-            Ranking::Late => self.round_length * usize::from(is_round_due),
-            Ranking::All => usize::MAX,
-        };
-        self.rank_queue(now, Class::Live, live_count, &get_track);
-        if self.is_ranking() {
-            self.rank_queue(now, Class::Backlog, usize::MAX, &get_track);
-        }
-        if is_round_due {
-            self.round_length = self.round_length.saturating_sub(SLICE_LENGTH);
-            if self.round_length == 0 {
-                self.start_round(now);
+        if self.ranking == Ranking::All {
+            for class in [Class::Live, Class::Backlog] {
+                for _ in 0..SLICE_LENGTH {
+                    let Some(entry) = self.queues[class as usize].pop_front() else { break };
+                    self.insert_ranked(self.build_first_rank(now, get_track(entry)), entry);
+                }
             }
-        }
-    }
-
-    fn start_round(&mut self, now: Timestamp) {
-        (self.round_length, self.round_end) = (self.queues[Class::Live as usize].len(), now + ROUND_DURATION);
-        let time @ (priority, tag) = self.get_virtual_time();
-        let (old_priority, old_tag) = std::mem::replace(&mut self.round_start_time, time);
-        self.round_progress = if priority == old_priority { tag.saturating_sub(old_tag) } else { 0 };
-    }
-
-    fn rank_queue<'a>(
-        &mut self,
-        now: Timestamp,
-        class: Class,
-        max_count: usize,
-        get_track: impl Fn(EntryId) -> &'a Track,
-    ) {
-        for _ in 0..max_count.min(SLICE_LENGTH) {
-            let Some(entry) = self.queues[class as usize].pop_front() else { break };
-            self.insert_ranked(self.build_first_rank(now, get_track(entry)), entry);
+        } else if !self.by_ticket.is_empty() {
+            for _ in 0..SLICE_LENGTH {
+                let Some(entry) = self.pop_ranked(now, Class::Backlog) else { break };
+                self.rounds.push(now, get_track(entry).metadata.priority, entry);
+            }
         }
     }
 
@@ -396,12 +410,16 @@ impl Scheduler {
     pub fn iter_oldest(&self, length: usize) -> impl Iterator<Item = EntryId> {
         let queued = self.queues.iter().flat_map(move |queue| queue.iter().take(length).copied());
         let queued = queued.chain(self.chunks.iter().take(length).map(|(entry, _)| *entry));
+        let queued = queued.chain(self.rounds.iter_oldest(length));
         queued.chain(self.by_ticket.values().take(length).map(|(_, entry)| *entry))
     }
 
-    /// Iterates over the cursors that get the next turns of `class` without a rank.
-    pub fn iter_queue(&self, class: Class) -> impl Iterator<Item = EntryId> + Clone {
-        self.queues[class as usize].iter().copied().take(self.count_unranked_turns(class))
+    /// Lists the first cursors that get turns of `class` without a rank.
+    pub fn list_next_turns(&self, now: Timestamp, class: Class) -> SmallVec<[EntryId; PREFETCH_LENGTH]> {
+        match class == Class::Join || self.is_queue_next(class) {
+            true => self.queues[class as usize].iter().copied().take(PREFETCH_LENGTH).collect(),
+            false => self.rounds.iter_turns(now, class == Class::Backlog).take(PREFETCH_LENGTH).collect(),
+        }
     }
 
     /// Counts a record that waits to be written, and returns the payload that now waits.
@@ -422,6 +440,8 @@ impl Scheduler {
         let runnable = Class::ALL.into_iter().filter(|class| match class {
             Class::Routes => has_routes,
             Class::Live if !self.chunks.is_empty() => true,
+            Class::Live if !self.rounds.is_empty() => true,
+            Class::Backlog if self.rounds.has_several_rings() => true,
             Class::Live | Class::Backlog if !self.by_rank.is_empty() => true,
             _ => !self.queues[*class as usize].is_empty(),
         });
@@ -432,8 +452,11 @@ impl Scheduler {
     pub fn charge_class(&mut self, class: Class, byte_count: usize) {
         let elapsed = self.virtual_times[class as usize];
         self.virtual_times = self.virtual_times.map(|time| time.saturating_sub(elapsed));
-        let cost = if class == Class::Backlog && !self.by_rank.is_empty() {
+        let cost = if class == Class::Backlog && (!self.by_rank.is_empty() || self.is_ring_turn()) {
             OLDEST_CURSOR_COST
+        } else if class == Class::Join && self.ranking == Ranking::Rounds {
+            // No `OVERDUE` names a cursor that awaits its first turn.
+            Class::Live.get_cost()
         } else {
             class.get_cost()
         };
@@ -453,7 +476,7 @@ impl Scheduler {
     /// Records that the session has nothing to send.
     pub fn reset_shares(&mut self) {
         self.backlog_trend.clear();
-        (self.ranking, self.round_length) = (Ranking::None, 0);
+        self.ranking = Ranking::None;
         (self.virtual_times, self.waiting_bytes, self.saturated_at) = Default::default();
     }
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::cursor::CursorState;
-use super::scheduler::Class;
+use super::scheduler::{Class, TurnOutput};
 use super::{Responder, TrackProvider};
+use crate::Timestamp;
 use crate::batch::Batch;
 use crate::budget::{Work, WorkBudget, record_work};
 use crate::cache::prefetch;
@@ -20,6 +21,8 @@ const OVERDUE_SHARE_DIVISOR: usize = 5;
 
 /// A backlog is attributed to a shortage of CPU for this long after it.
 const SHORTAGE_DURATION: Duration = Duration::from_millis(500);
+/// While either end is short of CPU, no more cursors than this are ranked. Short turns cost both, and the peer causes a delay.
+const MAX_CHEAPLY_RANKED_CURSORS: usize = 64;
 
 /// Whether a batch may have route changes (E9).
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -72,8 +75,12 @@ impl Responder {
         let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting() && !is_parking;
         let has_routes = |responder: &Self| may_write_routes && responder.has_route_changes();
         self.scheduler.update_ranking(context.now, || {
-            self.link_delay == 0
-                && context.local_health.has_shortage_since(context.now.saturating_sub(SHORTAGE_DURATION))
+            let is_short_of_cpu =
+                context.local_health.has_shortage_since(context.now.saturating_sub(SHORTAGE_DURATION));
+            match self.cursors.len() > MAX_CHEAPLY_RANKED_CURSORS {
+                true => is_short_of_cpu || self.is_peer_short_of_cpu,
+                false => is_short_of_cpu && self.link_delay == 0,
+            }
         });
         if self.scheduler.is_ranking() || is_parking {
             self.queue_chunk_cursors();
@@ -126,11 +133,10 @@ impl Responder {
         while batch.has_capacity() {
             self.scheduler.rank_cursors(context.now, |entry| &store[self.cursors[entry].track]);
             if *prefetched_count == 0 && store.exceeds_cpu_cache() {
-                *prefetched_count = self.prefetch_queue(store, class);
+                *prefetched_count = self.prefetch_queue(context.now, store, class);
             }
             *prefetched_count = prefetched_count.saturating_sub(1);
-            let get_track = |entry: EntryId| &store[self.cursors[entry].track];
-            let Some(entry) = self.scheduler.pop(context.now, class, get_track) else { return };
+            let Some(entry) = self.scheduler.pop(context.now, class) else { return };
             // The size of the batch bounds the turns. A ranked one changes three trees twice, and has no prefetch.
             record_work(Work::Change, self.scheduler.is_ranked_turn().into());
             if std::mem::take(&mut should_sample_lag)
@@ -142,7 +148,9 @@ impl Responder {
             self.serve_cursor(context, provider, class, entry, batch);
             // The size of the batch bounds only the cursors that write to it.
             if batch.len() == start {
-                context.budget.spend(Work::Change, 1);
+                context
+                    .budget
+                    .spend(if self.scheduler.is_ring_turn() { Work::Visit } else { Work::Change }, 1);
                 if !context.budget.has_capacity() {
                     return;
                 }
@@ -164,26 +172,26 @@ impl Responder {
         if !self.uncovered_paths.is_empty() {
             self.park_cursor_routes(context, store, entry);
         }
-        let (max_bytes, start) = (self.scheduler.get_quantum(class), batch.len());
+        let (now, cursor) = (context.now, &self.cursors[entry]);
+        let track = &store[cursor.track];
+        let get_wait =
+            || track.estimate_wait(now, cursor.next_seq).min(now.duration_since(cursor.changed_at));
+        let (max_bytes, start) = (self.scheduler.start_turn(now, class, track, get_wait), batch.len());
         let has_more =
             batch.with_limit(max_bytes, |batch| self.write_cursor(context, provider, entry, batch));
         let is_steady = self.is_steady(entry);
         self.scheduler.flags.set_steady(entry, is_steady);
-        if !has_more {
-            return self.finish_turn(entry);
+        let has_joined = class == Class::Join && self.cursors[entry].state == CursorState::Live;
+        let (class, byte_count) = (if has_joined { Class::Backlog } else { class }, batch.len() - start);
+        let output = TurnOutput { byte_count, has_more, is_interrupted: has_more && byte_count < max_bytes };
+        if !self.scheduler.finish_turn(now, class, entry, track, output) {
+            self.dequeue_cursor(entry);
         }
-        let cursor = &self.cursors[entry];
-        let has_joined = class == Class::Join && cursor.state == CursorState::Live;
-        let class = if has_joined { Class::Backlog } else { class };
-        let (now, track) = (context.now, &store[cursor.track]);
-        let get_wait =
-            || track.estimate_wait(now, cursor.next_seq).min(now.duration_since(cursor.changed_at));
-        self.scheduler.requeue(now, class, entry, batch.len() - start, track, get_wait);
     }
 
     /// Follows the turn of a cursor that must now wait for input.
     #[inline]
-    fn finish_turn(&mut self, entry: EntryId) {
+    fn dequeue_cursor(&mut self, entry: EntryId) {
         if self.scheduler.flags.clear_queued(entry) {
             self.listings.insert_changed_track(self.cursors[entry].track);
         }
@@ -191,22 +199,32 @@ impl Responder {
 
     /// Prefetches the next records of the first cursors in a queue, and returns how many. Each loop follows one pointer
     /// for all of them, so that their cache misses overlap.
-    fn prefetch_queue(&self, store: &TrackStore, class: Class) -> usize {
-        let entries = self.scheduler.iter_queue(class).take(PREFETCH_LENGTH);
-        entries.clone().for_each(|entry| self.cursors.prefetch(entry));
-        let cursors = entries.map(|entry| &self.cursors[entry]);
+    fn prefetch_queue(&self, now: Timestamp, store: &TrackStore, class: Class) -> usize {
+        let entries = self.scheduler.list_next_turns(now, class);
+        entries.iter().for_each(|entry| self.cursors.prefetch(*entry));
+        let cursors = entries
+            .iter()
+            .map(|entry| &self.cursors[*entry])
+            .filter(|cursor| cursor.routes.has_live_stream());
         let tracks = SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(
             cursors.map(|cursor| (&store[cursor.track], cursor.next_seq)),
         );
         for (track, _) in &tracks {
             prefetch(&track.join);
             prefetch(&track.known_end);
-            track.log.prefetch_newest();
+            prefetch(&track.log);
         }
+        tracks.iter().for_each(|(track, _)| track.log.prefetch_recent_list());
+        let segments = SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(
+            tracks
+                .iter()
+                .filter_map(|(track, next_seq)| Some((track.log.prefetch_segment(*next_seq)?, *next_seq))),
+        );
+        segments.iter().for_each(|(segment, next_seq)| segment.prefetch_entries(*next_seq));
         let records = SmallVec::<[_; PREFETCH_LENGTH]>::from_iter(
-            tracks.iter().filter_map(|(track, next_seq)| track.log.get(*next_seq)),
+            segments.iter().filter_map(|(segment, next_seq)| segment.get(*next_seq)),
         );
         records.iter().for_each(|record| record.prefetch_bytes());
-        tracks.len()
+        entries.len()
     }
 }
