@@ -124,9 +124,6 @@ impl Responder {
                 Some(CutStep::Uncovered(paths)) => self.uncover_paths(context, store, scope, paths),
                 Some(CutStep::Added(prefix)) => {
                     self.listings.insert((scope, prefix.clone()), self.state.get_synced().get(scope));
-                    if scope.has_records() && !self.scheduler.rounds.get_join_delay(context.now).is_zero() {
-                        self.listings.delay(context.now, (scope, prefix.clone()));
-                    }
                     if self.policy.measures_joins && scope.has_records() {
                         self.request_times.insert_prefix(context.now, scope, &prefix);
                     }

@@ -42,7 +42,6 @@ pub(super) struct Listings {
     slice: VecDeque<TrackId>,
     /// How many tracks at the front of `slice` are sorted epochs.
     sorted_count: usize,
-    delayed: VecDeque<(crate::Timestamp, ScopedPrefix)>,
 }
 
 #[derive(Debug)]
@@ -57,7 +56,6 @@ struct Listing {
     is_partly_examined: bool,
     /// The prefix's origins, once they have all been found synced.
     synced_scopes: Option<SmallVec<[Scope; 2]>>,
-    is_delayed: bool,
 }
 
 fn to_scoped_keys(scope: Scope, keys: Range<TrackKey>) -> Range<(Scope, TrackKey)> {
@@ -127,25 +125,7 @@ impl Listings {
                 is_partly_synced,
                 is_partly_examined,
                 synced_scopes: None,
-                is_delayed: false,
             }));
-        }
-    }
-
-    pub fn delay(&mut self, now: crate::Timestamp, key: ScopedPrefix) {
-        if let Some(listing) = self.by_prefix.get_mut(&key) {
-            listing.is_delayed = true;
-            self.runnable.remove(&key);
-            self.delayed.push_back((now, key));
-        }
-    }
-
-    #[inline]
-    pub fn release_delayed(&mut self, now: crate::Timestamp, delay: std::time::Duration) {
-        while let Some((_, key)) = self.delayed.pop_front_if(|entry| now >= entry.0 + delay) {
-            if self.by_prefix.get_mut(&key).is_some_and(|listing| std::mem::take(&mut listing.is_delayed)) {
-                self.runnable.insert(key);
-            }
         }
     }
 
@@ -153,9 +133,7 @@ impl Listings {
     pub fn allow_synced(&mut self, key: ScopedPrefix, scopes: &[Scope]) -> bool {
         let Some(listing) = self.by_prefix.get_mut(&key) else { return false };
         listing.synced_scopes = Some(scopes.into());
-        if !listing.is_delayed {
-            self.runnable.insert(key);
-        }
+        self.runnable.insert(key);
         true
     }
 

@@ -13,7 +13,6 @@ use crate::store::EntryId;
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(250);
 /// A ring that is served in this time needs no `OVERDUE`.
 const TARGET_ROUND_DURATION: Duration = Duration::from_millis(1250);
-const MAX_JOIN_DELAY: Duration = Duration::from_secs(2);
 /// A cursor is reported once it has had no turn for this long. A receiver ignores a shorter silence (D16).
 const STARVATION_DURATION: Duration = Duration::from_millis(1600);
 
@@ -26,7 +25,6 @@ struct Ring {
     remaining_count: usize,
     round_started_at: Timestamp,
     was_slow: bool,
-    lag: Duration,
     /// A turn has the bytes that its track publishes in this time.
     turn_period: Duration,
     /// What the first cursor has written of a turn that the end of a batch has interrupted.
@@ -38,7 +36,6 @@ struct Ring {
 impl Ring {
     fn finish_round(&mut self, now: Timestamp) {
         let duration = now.duration_since(self.round_started_at).max(MIN_ROUND_DURATION / 2);
-        self.lag = (self.lag + duration).saturating_sub(self.turn_period).min(2 * MAX_JOIN_DELAY);
         let period = self.turn_period.mul_f32(TARGET_ROUND_DURATION.div_duration_f32(duration));
         self.turn_period = period.clamp(MIN_ROUND_DURATION, TARGET_ROUND_DURATION);
         self.was_slow = duration >= MIN_ROUND_DURATION;
@@ -81,13 +78,6 @@ impl Rounds {
         self.0.iter().any(|ring| ring.was_slow || now >= ring.cursors[0].1 + MIN_ROUND_DURATION)
     }
 
-    pub fn get_join_delay(&self, now: Timestamp) -> Duration {
-        let lags = self.0.iter().map(|ring| {
-            (ring.lag + now.duration_since(ring.cursors[0].1)).saturating_sub(TARGET_ROUND_DURATION / 2)
-        });
-        lags.max().unwrap_or_default().min(MAX_JOIN_DELAY)
-    }
-
     pub fn push(&mut self, now: Timestamp, priority: u8, entry: EntryId) {
         let index = self.0.partition_point(|ring| ring.priority > priority);
         if self.0.get(index).is_none_or(|ring| ring.priority != priority) {
@@ -97,7 +87,6 @@ impl Rounds {
                 remaining_count: 0,
                 round_started_at: Timestamp::ZERO,
                 was_slow: false,
-                lag: Duration::ZERO,
                 turn_period: MIN_ROUND_DURATION,
                 turn_bytes: 0,
                 scanned_count: 0,

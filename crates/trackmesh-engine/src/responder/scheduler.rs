@@ -134,7 +134,7 @@ pub(super) struct Scheduler {
     pub backlog_trend: BacklogTrend,
     /// One for each class of records.
     queues: [VecDeque<EntryId>; 3],
-    pub rounds: Rounds,
+    rounds: Rounds,
     /// Since when the session has had a backlog.
     saturated_at: Option<Timestamp>,
     /// The live and backlog cursors of a saturated session, by rank and by when they were queued.

@@ -105,7 +105,6 @@ impl Responder {
                 break;
             }
         }
-        self.listings.release_delayed(context.now, self.scheduler.rounds.get_join_delay(context.now));
         let has_records = self.scheduler.select_class(false).is_some();
         self.is_drained = batch.has_capacity() && !has_records && !is_parking;
         if self.scheduler.select_class(self.has_route_changes()).is_none() {
