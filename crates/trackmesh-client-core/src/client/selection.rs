@@ -91,7 +91,10 @@ impl Client {
     /// Returns whether an overload may activate the standby session of `link`.
     pub(super) fn may_move_to(&self, node: &Node, link: &Link) -> bool {
         let health = node.sessions[link.slot].peer_health;
-        let may_help = !health.has_saturated_upstreams && health.shortage_distance == 0
+        // The reports of a shortage outlast it, so the relay must have recovered for a while.
+        let may_help = !health.has_saturated_upstreams
+            && health.shortage_distance == 0
+            && !node.context.reactions.is_behind(link.slot)
             || link.is_path_end && node.now() >= link.other_paths_until
             || self.iter_active_slots().any(|slot| self.is_slow(slot));
         may_help && !health.is_short_of_cpu

@@ -103,3 +103,31 @@ fn mesh_of_origins_recovers_after_its_hubs_are_five_times_slower() -> Result<()>
     assert_at_most("median delay 10 s later", replay.run_until(seconds(22))?.get_delay(0.5), millis(500));
     Ok(())
 }
+
+/// Each client has a fallback behind the same two hubs, so no move can help.
+#[test]
+fn clients_stay_during_and_after_a_shortage_at_both_hubs() -> Result<()> {
+    const COST_FACTOR: f64 = 24.0;
+    let trace = generate_trace(&Options {
+        relays: Some(12),
+        regions: Some(1),
+        origins: Some(4),
+        tracks: Some(1_000),
+        subscribers: Some(50),
+        publish_rate: 20_000,
+        duration: Some(seconds(24)),
+        hub_crashes: Some(0),
+        seed: 5,
+        ..Options::new(Scenario::MatchNight)
+    })?;
+    let (mut replay, _, hosts) = start_replay(&trace, COST_FACTOR)?;
+    for (end, slowdown) in [(5, 1.0), (13, 5.0), (22, 1.0)] {
+        hosts.iter().for_each(|host| replay.world.set_cost_factor(*host, slowdown * COST_FACTOR));
+        assert_at_most("late notices", replay.run_until(seconds(end))?.late_notices.len(), 0);
+    }
+    let world = &replay.world;
+    let publishers =
+        world.iter_nodes().filter(|node| matches!(world.get_config(*node), NodeConfig::Publisher(_)));
+    assert_eq!(publishers.map(|node| world.get_metrics(node).counters["load_moves"]).sum::<u64>(), 0);
+    Ok(())
+}

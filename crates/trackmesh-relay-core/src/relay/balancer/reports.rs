@@ -235,7 +235,9 @@ impl Relay {
         // Any publisher of that origin may have a standby session here. The full path may delay both its
         // announcements and the report above.
         // Its move bypasses one saturated hub, but adds to the work of all others.
-        if !(is_shortage_remote && self.balancer.is_shortage_widespread) && reports.origins.insert(scope.get_origin()) {
+        if !(is_shortage_remote && self.balancer.is_shortage_widespread)
+            && reports.origins.insert(scope.get_origin())
+        {
             for slot in inbound_state
                 .fan_in
                 .iter_publishers()
