@@ -38,6 +38,8 @@ pub struct Audience {
     /// A viewer who has not arrived, or has left, has no tile.
     viewers: Vec<Vec<Tile>>,
     viewer_count: usize,
+    /// Multiplies the time between a viewer's edits.
+    pub interval_factor: f64,
     edit_times: BinaryHeap<Reverse<(u64, usize)>>,
 }
 
@@ -53,6 +55,7 @@ impl Audience {
             changed_matches: Vec::new(),
             viewers: Vec::new(),
             viewer_count: 0,
+            interval_factor: 1.0,
             edit_times: BinaryHeap::new(),
         }
     }
@@ -83,6 +86,7 @@ impl Audience {
                     (vec![self.draw_unwatched_track()], self.generator.u64(2_000_000..18_000_000))
                 }
             };
+            let interval_micros = (interval_micros as f64 * self.interval_factor) as u64;
             // The first interval is partly over, so that arrivals do not synchronize the edits.
             let interval_micros =
                 if old_tiles.is_empty() { self.generator.u64(..interval_micros) } else { interval_micros };

@@ -37,6 +37,7 @@ impl Peer {
 enum Command {
     Add(Peer),
     SetViewers { viewer_count: usize, neighbour_count: usize, ramp: Duration },
+    SetEditIntervalFactor(f64),
     Report(Sender<Statistics>),
 }
 
@@ -82,6 +83,11 @@ impl Driver {
                 ramp,
             });
         }
+    }
+
+    /// Multiplies the time from each later edit of a viewer to the next.
+    pub fn set_edit_interval_factor(&self, factor: f64) {
+        self.commands.iter().for_each(|commands| _ = commands.send(Command::SetEditIntervalFactor(factor)));
     }
 
     /// Returns the statistics since the previous call.
@@ -156,6 +162,9 @@ fn handle_command(catalog: &Catalog, peers: &mut Vec<Peer>, statistics: &mut Sta
                 let viewer_count = (viewer_count + neighbour_count - 1 - index) / neighbour_count;
                 neighbour.audience.set_viewer_count(now, viewer_count, ramp.as_micros() as u64);
             }
+        }
+        Command::SetEditIntervalFactor(factor) => {
+            neighbours.for_each(|(neighbour, _)| neighbour.audience.interval_factor = factor)
         }
         Command::Report(sender) => {
             neighbours.for_each(|(neighbour, _)| neighbour.checker.count_overdue(catalog, statistics, now));

@@ -59,6 +59,9 @@ struct Options {
     /// it sends at the last (T16); --viewers gives the capacity of each executable, in place of the search
     #[arg(long, value_delimiter = ',')]
     overload: Vec<f64>,
+    /// Lets the viewers of an overload make only as many edits as those at the capacity
+    #[arg(long, requires = "overload")]
+    constant_edit_rate: bool,
     /// Runs busy loops for this share of the time on each of the hub's cores, in bursts of 3 ms
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..100))]
     busy_percent: u32,

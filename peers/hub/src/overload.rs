@@ -88,13 +88,25 @@ pub fn measure_overload(
 ) -> Result<Overload> {
     ensure!(options.ramp < OVERLOAD_DURATION / 2, "--ramp is {:?}, expected under 5 s", options.ramp);
     let catalog = Catalog::new(options.traffic, options.count_tracks(), 0, seed);
-    let scale_load = |factor| scale_load(&catalog, options.sessions.get(), viewer_count, factor);
+    let get_interval_factor = |count: usize| match options.constant_edit_rate {
+        true => (count as f64 / viewer_count as f64).max(1.0),
+        false => 1.0,
+    };
+    let session_count = options.sessions.get();
+    let estimate_total = |count: usize| {
+        let estimate =
+            |session_viewers| estimate_demand(&catalog, session_viewers, get_interval_factor(count));
+        let (quotient, remainder) = (count / session_count, count % session_count);
+        estimate(quotient) * (session_count - remainder) as f64 + estimate(quotient + 1) * remainder as f64
+    };
+    let scale_load = |factor| scale_load(estimate_total, session_count, viewer_count, factor);
     let (peak_count, recovery_count) = (scale_load(factor)?, scale_load(RECOVERY_FACTOR)?);
     let mut testbed = Testbed::start(binary, options, cores, seed, recovery_count)?;
     testbed.change_load(viewer_count);
     let capacity = testbed.measure_step(viewer_count, options.get_step_duration())?.compute_frame_rate();
 
     let end = Instant::now() + OVERLOAD_DURATION;
+    testbed.driver.set_edit_interval_factor(get_interval_factor(peak_count));
     testbed.set_viewer_count(peak_count);
     sleep(options.ramp);
     let (mut failures, mut close_reason, mut is_driver_limited) = (Failures::default(), None, false);
@@ -108,6 +120,7 @@ pub fn measure_overload(
     }
 
     let (start, mut recovery_seconds) = (Instant::now(), None);
+    testbed.driver.set_edit_interval_factor(1.0);
     testbed.set_viewer_count(recovery_count);
     for seconds in 1..=MAX_RECOVERY_SECONDS {
         sleep(start + Duration::from_secs(seconds.into()) - Instant::now());
@@ -134,12 +147,12 @@ pub fn measure_overload(
 }
 
 /// Returns the viewers that request `factor` times the frames of `viewer_count`. Those of one session share tracks.
-fn scale_load(catalog: &Catalog, session_count: usize, viewer_count: usize, factor: f64) -> Result<usize> {
-    let estimate_total = |viewer_count: usize| {
-        let (quotient, remainder) = (viewer_count / session_count, viewer_count % session_count);
-        estimate_demand(catalog, quotient) * (session_count - remainder) as f64
-            + estimate_demand(catalog, quotient + 1) * remainder as f64
-    };
+fn scale_load(
+    estimate_total: impl Fn(usize) -> f64,
+    session_count: usize,
+    viewer_count: usize,
+    factor: f64,
+) -> Result<usize> {
     let (demand, max_count) = (factor * estimate_total(viewer_count), MAX_SESSION_VIEWERS * session_count);
     let (mut low_count, mut high_count) = (0, viewer_count);
     while estimate_total(high_count) < demand {
@@ -157,11 +170,12 @@ fn scale_load(catalog: &Catalog, session_count: usize, viewer_count: usize, fact
 }
 
 /// Returns the frames that a session with `viewer_count` requests in a second, with the open groups of its joins.
-fn estimate_demand(catalog: &Catalog, viewer_count: usize) -> f64 {
+fn estimate_demand(catalog: &Catalog, viewer_count: usize, interval_factor: f64) -> f64 {
     let mut frame_count = 0;
     for seed in 0..MODEL_SESSION_COUNT {
         let (mut audience, mut next_frames) = (Audience::new(catalog, seed), vec![0; catalog.tracks.len()]);
         let mut is_covered = vec![false; catalog.tracks.len()];
+        audience.interval_factor = interval_factor;
         audience.set_viewer_count(0, viewer_count, 0);
         while let now = audience.get_next_edit_micros()
             && now < MODEL_MICROS

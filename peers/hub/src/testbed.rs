@@ -32,7 +32,7 @@ const TIMELINE_DURATION: Duration = Duration::from_secs(4);
 
 pub struct Testbed<'a> {
     hub: Hub,
-    driver: Driver,
+    pub driver: Driver,
     options: &'a Options,
     cores: &'a Cores,
 }
