@@ -61,6 +61,7 @@ Each entry has one decision: its problem, the options with their numbers, and th
 - [Admission by load](load-admission.md)
 - [Load-aware routing](load-aware-routing.md)
 - [Hubs and cores on slow hosts](slow-hosts.md)
+- [A peer that is slow is not dead](slow-peers.md)
 - [A session that waits for the CPU ranks in rounds](late-ranking.md)
 - [A break that is longer than the cache](cache-collapse.md)
 - [Reconnection storms](reconnection-storms.md)
