@@ -41,6 +41,8 @@ const RENO_EXIT_RTT_RATIO: f64 = 2.0;
 const RAMP_UP_BYTES: u64 = 1 << 20;
 /// Above this ratio, BBR's start-up phase less than doubles the window in a round trip.
 const RAMP_UP_RTT_RATIO: f64 = 1.5;
+/// A paced link with a longer round trip has a queue that BBR's probe must drain.
+const MAX_UNPROBED_RTT_RATIO: f64 = 1.25;
 /// Reno fills the buffer of a saturated link, which delays markers. BBR drains a queue above this.
 const MAX_RENO_QUEUE_DELAY: Duration = Duration::from_millis(300);
 /// A shorter backlog is a burst. A larger send buffer would only let BBR's start-up phase overflow the path's queue.
@@ -108,7 +110,7 @@ impl BbrSupervisor {
             Buffer::Send.enlarge_if_full(socket, info, info.unacknowledged_bytes);
         }
         if self.algorithm == Some(Algorithm::Bbr) {
-            self.update_pacing_limit(socket, |limit| limit.add_sample(now, info));
+            self.pace_backlog(now, socket, info);
         }
         if let Some(is_saturated) =
             self.saturation.add_sample(now, info).or(is_ramping_up(info).then_some(false))
@@ -133,6 +135,26 @@ impl BbrSupervisor {
     /// Call it after each read.
     pub fn handle_received<'a>(&mut self, socket: impl Into<SockRef<'a>>, byte_count: usize) {
         self.receive_meter.handle_received(&socket.into(), byte_count);
+    }
+
+    fn pace_backlog(&mut self, now: Instant, socket: &Socket, info: TcpInfo) {
+        let had_limit = self.pacing_limit.get_rate().is_some();
+        self.update_pacing_limit(socket, |limit| {
+            limit.expire_capacity(now);
+            limit.add_sample(now, info);
+        });
+        let should_restart = match self.pacing_limit.get_rate() {
+            // A probe would add 200 ms to the backlog, which a nearly full link needs seconds to drain.
+            Some(_) => {
+                now >= self.next_restart_at
+                    && info.smoothed_rtt < info.min_rtt.mul_f64(MAX_UNPROBED_RTT_RATIO)
+            }
+            // BBR has taken the limit for the capacity.
+            None => had_limit,
+        };
+        if should_restart {
+            self.start_algorithm(socket, Algorithm::Bbr);
+        }
     }
 
     fn update_pacing_limit(&mut self, socket: &Socket, update: impl FnOnce(&mut PacingLimit)) {

@@ -9,8 +9,9 @@ use super::tcp_info::TcpInfo;
 
 /// On a shorter path, a burst's queue and retransmissions cost little.
 const MIN_RTT: Duration = Duration::from_millis(5);
-/// A round trip that exceeds the minimum by this ratio shows a queue.
+/// A round trip that exceeds the minimum by both of these shows a queue.
 const QUEUE_RTT_RATIO: f64 = 1.07;
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(5);
 /// Two consecutive rates within this ratio count as equal.
 const STEADY_RATE_RATIO: f64 = 1.05;
 /// The limit, relative to the capacity. A backlog then adds 6% of a round trip to the queue in each round trip.
@@ -49,7 +50,8 @@ impl PacingLimit {
         {
             return;
         }
-        let has_queue = info.smoothed_rtt >= info.min_rtt.mul_f64(QUEUE_RTT_RATIO);
+        let has_queue =
+            info.smoothed_rtt >= info.min_rtt.mul_f64(QUEUE_RTT_RATIO).max(info.min_rtt + MIN_QUEUE_DELAY);
         let sample = Sample { time: now, bytes_per_second: info.delivery_rate as f64, has_queue };
         let previous = self.previous_sample.replace(sample);
         let Some(previous) =
@@ -59,7 +61,10 @@ impl PacingLimit {
         };
         let [rate, previous_rate] = [sample, previous].map(|sample| sample.bytes_per_second);
         let (low_rate, high_rate) = (rate.min(previous_rate), rate.max(previous_rate));
-        self.capacity.take_if(|(capacity, _)| low_rate > *capacity * EXCESS_RATIO);
+        if self.capacity.is_some_and(|(capacity, _)| low_rate > capacity * EXCESS_RATIO) {
+            // The limit has made these rates steady, so they show no capacity.
+            return *self = Self::default();
+        }
         // A lower rate may be this connection's share beside others, so it neither lowers nor confirms the capacity.
         let capacity = self.capacity.map_or(0.0, |(capacity, _)| capacity);
         if has_queue
@@ -97,7 +102,11 @@ mod tests {
         check_limits(&mut limit, &mut now, &ramp);
         let lower_share = [(500, 140, Some(1_060)), (500, 140, Some(1_060))];
         check_limits(&mut limit, &mut now, &lower_share);
-        check_limits(&mut limit, &mut now, &[(1_060, 100, Some(1_060)), (1_060, 100, None)]);
+        check_limits(
+            &mut limit,
+            &mut now,
+            &[(1_060, 140, Some(1_060)), (1_060, 140, None), (1_060, 140, None)],
+        );
     }
 
     #[test]
