@@ -137,12 +137,7 @@ impl Router {
             }
             Job::Unmatch(origins) => {
                 let Some(origin) = origins.pop() else { return true };
-                if self.neighbours[index].has_flag(origin, Flag::Matched)
-                    && !self.is_origin_requested(index, origin)
-                {
-                    self.neighbours[index].replace_flag(origin, Flag::Matched, false);
-                    self.neighbours.queue_output(index, origin, Flag::PathDue, Urgency::Immediate);
-                }
+                self.unmatch_origin(index, origin);
             }
             Job::Marker(version) => {
                 self.neighbours[index].push_marker(*version);
@@ -152,6 +147,15 @@ impl Router {
         }
         self.matcher.jobs.push_front((index, job));
         true
+    }
+
+    /// Stops matching `origin` for the edge `index`, unless that requests it.
+    fn unmatch_origin(&mut self, index: NeighbourIndex, origin: OriginIndex) {
+        if self.neighbours[index].has_flag(origin, Flag::Matched) && !self.is_origin_requested(index, origin)
+        {
+            self.neighbours[index].replace_flag(origin, Flag::Matched, false);
+            self.neighbours.queue_output(index, origin, Flag::PathDue, Urgency::Immediate);
+        }
     }
 
     fn is_origin_requested(&self, index: NeighbourIndex, origin: OriginIndex) -> bool {
@@ -200,14 +204,17 @@ impl Router {
     /// Follows a change of the lowest reachable origin.
     pub(super) fn update_matched_partition(&mut self) {
         let partition = self.get_partition();
-        if std::mem::replace(&mut self.matcher.partition, partition) != partition
-            && self.neighbours.has_edges()
-        {
+        let previous = std::mem::replace(&mut self.matcher.partition, partition);
+        if previous != partition && self.neighbours.has_edges() {
+            // An edge must still learn of the loss of one that has become unreachable.
+            let replaced = previous.filter(|_| partition.is_some() && partition < previous);
+            let replaced = replaced.and_then(|id| self.origins.find(id));
             let edges =
                 self.neighbours.iter().filter(|(_, neighbour)| neighbour.is_edge && !neighbour.is_closed);
-            Vec::from_iter(edges.map(|(index, _)| index))
-                .into_iter()
-                .for_each(|index| self.match_partition(index));
+            for index in Vec::from_iter(edges.map(|(index, _)| index)) {
+                self.match_partition(index);
+                replaced.inspect(|origin| self.unmatch_origin(index, *origin));
+            }
         }
     }
 
