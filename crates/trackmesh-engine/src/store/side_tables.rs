@@ -16,12 +16,6 @@ pub struct TrackColumn<T> {
     default: T,
 }
 
-impl<T> TrackColumn<T> {
-    pub fn into_values(self) -> std::vec::IntoIter<T> {
-        self.values.into_iter()
-    }
-}
-
 impl<T> Index<TrackId> for TrackColumn<T> {
     type Output = T;
 

@@ -1,5 +1,7 @@
 //! The cursors of each track. Insertion, activation and removal take constant time, whatever their number.
 
+use std::ops::{Index, IndexMut};
+
 use smallvec::SmallVec;
 
 use crate::cache::{prefetch, prefetch_for_write, prefetch_slice};
@@ -7,19 +9,21 @@ use crate::collections::{compute_growth, reserve_tightly};
 use crate::context::Context;
 use crate::requester::PrefetchStage;
 use crate::slot::Slot;
-use crate::store::{EntryId, TrackColumn, TrackId};
+use crate::store::{EntryId, TrackId};
 
 /// The position of a cursor that is not indexed.
 const NO_POSITION: u32 = u32::MAX;
 /// The processor prefetches the rest of a longer list by itself.
 const PREFETCHED_READER_COUNT: usize = 24;
+/// The lists of this many tracks take 4 KiB.
+const PAGE_LENGTH: usize = 128;
 
 /// One session's cursor.
 pub(in crate::relay) type Reader = (Slot, EntryId);
 
 #[derive(Debug, Default)]
 pub(super) struct ReaderIndex {
-    by_track: TrackColumn<ReaderList>,
+    by_track: ReaderColumn,
     /// For each session and [`EntryId`]: the cursor's index in its track's list.
     positions: Vec<Vec<u32>>,
     cursor_count: usize,
@@ -30,6 +34,40 @@ struct ReaderList {
     /// The active readers precede the others. Neither part is sorted.
     readers: SmallVec<[Reader; 2]>,
     active_count: u32,
+}
+
+/// Each thread has one, and may have cursors for few of the relay's tracks. It allocates only the pages of those.
+#[derive(Debug, Default)]
+struct ReaderColumn {
+    pages: Vec<Option<Box<[ReaderList; PAGE_LENGTH]>>>,
+    empty_list: ReaderList,
+}
+
+impl Index<TrackId> for ReaderColumn {
+    type Output = ReaderList;
+
+    #[inline]
+    fn index(&self, id: TrackId) -> &ReaderList {
+        match self.pages.get(id.index() / PAGE_LENGTH) {
+            Some(Some(page)) => &page[id.index() % PAGE_LENGTH],
+            _ => &self.empty_list,
+        }
+    }
+}
+
+impl IndexMut<TrackId> for ReaderColumn {
+    #[inline]
+    fn index_mut(&mut self, id: TrackId) -> &mut ReaderList {
+        #[cold]
+        fn allocate_page() -> Box<[ReaderList; PAGE_LENGTH]> {
+            Box::new(std::array::from_fn(|_| ReaderList::default()))
+        }
+
+        if id.index() / PAGE_LENGTH >= self.pages.len() {
+            self.pages.resize_with(id.index() / PAGE_LENGTH + 1, || None);
+        }
+        &mut self.pages[id.index() / PAGE_LENGTH].get_or_insert_with(allocate_page)[id.index() % PAGE_LENGTH]
+    }
 }
 
 impl ReaderIndex {
@@ -45,7 +83,7 @@ impl ReaderIndex {
 
     /// Removes all cursors, and frees the lists of the tracks.
     pub fn clear(&mut self, context: &mut Context) {
-        context.free_in_slices(std::mem::take(&mut self.by_track).into_values());
+        context.free_in_slices(std::mem::take(&mut self.by_track).pages.into_iter());
         self.positions.fill(Vec::new());
         self.cursor_count = 0;
     }
