@@ -96,6 +96,24 @@ pub enum Timer {
 }
 
 impl Timer {
+    /// Returns whether it only continues work. The others may conclude something from the absence of input.
+    pub fn is_work(self) -> bool {
+        use Timer::{Claims, ClientDemand, Close, Free, Input, Listings, Move, Park, Scan, Split};
+        matches!(
+            self,
+            Input(_)
+                | Free
+                | Park(_)
+                | Scan
+                | ClientDemand(_)
+                | Claims(_)
+                | Listings
+                | Split(_)
+                | Close(_)
+                | Move
+        )
+    }
+
     /// Returns the session whose responder it concerns, if only the thread that serves that session should handle it.
     #[inline]
     pub fn get_responder_slot(self) -> Option<Slot> {
@@ -182,6 +200,12 @@ impl TimerTable {
     #[inline]
     pub fn get_next_deadline(&self, queue: TimerQueue) -> Timestamp {
         self.queues[queue as usize].first_key_value().map_or(Timestamp::MAX, |(position, _)| position.0)
+    }
+
+    /// Stops and returns the timer with [`Timer::is_work`] that has been due the longest.
+    pub fn pop_work(&mut self, now: Timestamp) -> Option<Timer> {
+        let expired = self.queues[TimerQueue::Sessions as usize].range(..=(now, u64::MAX));
+        expired.map(|(_, timer)| *timer).find(|timer| timer.is_work()).inspect(|timer| self.stop(*timer))
     }
 
     /// Stops the first [`Timer::Input`] from slot `start`, or else the first of all, and returns its slot.

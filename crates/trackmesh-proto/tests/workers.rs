@@ -305,3 +305,16 @@ fn large_session_moves_in_slices_and_keeps_the_edits_between_them() {
     relay.run_section(|_, _| {});
     assert_eq!(relay.read_output(subscriber).record_count, 1);
 }
+
+#[test]
+fn core_continues_its_work_without_its_other_timers() {
+    let mut relay = TestRelay::start();
+    relay.handle_input(relay.publisher, &encode_announce(TRACK_COUNT, 0..0));
+    relay.now = relay.now + Duration::from_secs(1);
+
+    relay.run_section(|core, now| {
+        while core.continue_work(now) {}
+        assert_eq!(core.get_metrics().gauges["inbound_routes"], TRACK_COUNT + 1);
+        assert!(core.poll_timeout() <= now, "the sweep and the stall detector are due");
+    });
+}

@@ -121,20 +121,38 @@ impl<R: Role> Engine<R> {
             while self.node.context.budget.has_capacity()
                 && let Some(timer) = self.node.context.timer_table.pop_expired(queue, self.node.context.now)
             {
-                match timer {
-                    _ if self.forward_timer(timer) => {}
-                    Timer::Heartbeat => self.run_periodic_work(),
-                    Timer::Liveness => self.check_due_sessions(),
-                    // `poll_writable` flushes, so that the records of further input can share the write.
-                    Timer::Flush => {}
-                    Timer::Input(slot) => self.process_input(slot, &[]),
-                    Timer::Free => self.node.context.free_garbage(),
-                    timer => self.role.handle_timer(&mut self.node, timer),
-                }
-                self.node.context.budget.spend(Work::Visit, 1);
-                self.dispatch_events();
+                self.expire_timer(timer);
             }
         }
+    }
+
+    /// Handles only the timers with [`Timer::is_work`], for one work budget. Returns whether some may be left.
+    pub fn continue_work(&mut self, now: Timestamp) -> bool {
+        self.advance_clock(now);
+        self.node.context.budget = WorkBudget::default();
+        while self.node.context.budget.has_capacity() {
+            let Some(timer) = self.node.context.timer_table.pop_work(self.node.context.now) else {
+                return false;
+            };
+            self.expire_timer(timer);
+        }
+        true
+    }
+
+    #[inline]
+    fn expire_timer(&mut self, timer: Timer) {
+        match timer {
+            _ if self.forward_timer(timer) => {}
+            Timer::Heartbeat => self.run_periodic_work(),
+            Timer::Liveness => self.check_due_sessions(),
+            // `poll_writable` flushes, so that the records of further input can share the write.
+            Timer::Flush => {}
+            Timer::Input(slot) => self.process_input(slot, &[]),
+            Timer::Free => self.node.context.free_garbage(),
+            timer => self.role.handle_timer(&mut self.node, timer),
+        }
+        self.node.context.budget.spend(Work::Visit, 1);
+        self.dispatch_events();
     }
 
     /// Lets the role act on its events, and closes the sessions that it asks to close.

@@ -14,9 +14,8 @@ use trackmesh_transport::read_clock;
 
 use super::poller::Notifier;
 
-/// Exceeds most steps of a worker. One that has not released the lock in this time may have lost its processor core, and
-/// the others then continue.
-const REQUEST_TIMEOUT: Duration = Duration::from_micros(500);
+/// A request sleeps after this time.
+const MAX_SPIN_DURATION: Duration = Duration::from_micros(500);
 /// A section that is this late waits without a timeout. The workers that it blocks free cores for the preempted ones.
 const MAX_SECTION_DELAY: Duration = Duration::from_millis(10);
 
@@ -90,27 +89,32 @@ impl<T> RelayLock<T> {
     }
 
     pub fn lock_exclusive(&self) -> RwLockWriteGuard<'_, T> {
-        self.request_exclusive(true).expect("the request has no timeout")
+        self.request_exclusive(Timestamp::MAX).expect("the request has no deadline")
     }
 
-    /// Returns `None` after [`REQUEST_TIMEOUT`], or at once if the lock `has_stalled_holder`, unless the section has been due
-    /// since `due_at` for too long.
+    /// Returns `None` after `timeout`, unless the section has been due since `due_at` for too long. The workers then continue.
     pub fn try_lock_exclusive(
         &self,
         due_at: Timestamp,
-        has_stalled_holder: bool,
+        timeout: Duration,
     ) -> Option<RwLockWriteGuard<'_, T>> {
-        let may_block = read_clock() >= due_at + MAX_SECTION_DELAY;
-        if !may_block && has_stalled_holder { None } else { self.request_exclusive(may_block) }
+        match read_clock() {
+            now if now >= due_at + MAX_SECTION_DELAY => Some(self.lock_exclusive()),
+            _ if timeout.is_zero() => None,
+            now => self.request_exclusive(now + timeout),
+        }
     }
 
-    fn request_exclusive(&self, may_block: bool) -> Option<RwLockWriteGuard<'_, T>> {
+    fn request_exclusive(&self, deadline: Timestamp) -> Option<RwLockWriteGuard<'_, T>> {
         let try_lock = || if self.state.is_locked() { None } else { self.state.try_write() };
         try_lock().or_else(|| {
             let start = read_clock();
             self.request_count.fetch_add(1, Relaxed);
-            let guard = spin_until(start + REQUEST_TIMEOUT, try_lock)
-                .or_else(|| may_block.then(|| self.state.write()));
+            let guard =
+                spin_until(deadline.min(start + MAX_SPIN_DURATION), try_lock).or_else(|| match deadline {
+                    Timestamp::MAX => Some(self.state.write()),
+                    _ => self.state.try_write_for(deadline.duration_since(read_clock())),
+                });
             self.request_count.fetch_sub(1, Relaxed);
             self.exclusive_wait.add(read_clock().duration_since(start));
             if guard.is_none() {
@@ -140,7 +144,10 @@ mod tests {
         let lock = RelayLock::new(());
         let _preempted_holder = lock.state.read();
 
-        assert!(lock.try_lock_exclusive(read_clock() + Duration::from_secs(3600), false).is_none());
+        assert!(
+            lock.try_lock_exclusive(read_clock() + Duration::from_secs(3600), 2 * MAX_SPIN_DURATION)
+                .is_none()
+        );
 
         assert!(!lock.is_requested() && lock.state.try_read().is_some());
     }

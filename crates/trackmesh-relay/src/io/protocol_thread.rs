@@ -61,7 +61,7 @@ struct SectionSchedule {
     /// The time in the failed requests since then.
     failed_wait: Duration,
     mean_wait: Duration,
-    /// Whether the last section has left input, or sessions to open.
+    /// Whether the last section has left input, work of the timers that could not run, or sessions to open.
     has_remaining_work: bool,
 }
 
@@ -164,7 +164,7 @@ impl ProtocolThread {
     fn get_section_time(&self, now: Timestamp) -> Timestamp {
         if self.schedule.blocked_at.is_some()
             && self.shared.awaits_release.load(SeqCst)
-            && !self.pool.has_stalled_worker(now)
+            && !self.pool.get_request_timeout(now, &self.shared).is_zero()
         {
             return Timestamp::ZERO;
         }
@@ -182,10 +182,8 @@ impl ProtocolThread {
         let (shared, cpu) = (&*self.shared, sample_cpu(now).with_worker_load(self.pool.get_mean_load()));
         let state = if self.pool.is_active() {
             let due_at = *self.schedule.blocked_at.get_or_insert(now);
-            let state = shared.lock.try_lock_exclusive(due_at, self.pool.has_stalled_worker(now));
-            shared
-                .awaits_release
-                .store(state.is_none() && self.pool.has_stalled_worker(read_clock()), SeqCst);
+            let state = shared.lock.try_lock_exclusive(due_at, self.pool.get_request_timeout(now, shared));
+            shared.awaits_release.store(state.is_none(), SeqCst);
             state
         } else {
             Some(shared.lock.lock_exclusive())
@@ -203,10 +201,14 @@ impl ProtocolThread {
             shared.open_requests.open_sessions(now, state, || self.pool.select_shard());
             let has_input = state.has_worker_sessions()
                 && decode_waiting_input(&mut state.core, MIN_INPUT_DURATION.max(2 * request_duration));
+            let has_work = !self.shard.may_run_timers && state.core.continue_work(read_clock());
             self.shard.run_endpoint(&mut state.core, |_| false);
             self.pool.count_sessions(state);
             shared.replace_core_deadline(state.core.poll_timeout());
-            (state.core.is_evicting_unsent_records(), has_input || !shared.open_requests.is_empty())
+            (
+                state.core.is_evicting_unsent_records(),
+                has_input || has_work || !shared.open_requests.is_empty(),
+            )
         });
         let end = read_clock();
         match self.pool.is_active() {

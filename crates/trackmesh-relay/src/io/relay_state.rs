@@ -27,6 +27,10 @@ const MAX_SPIN_DURATION: Duration = Duration::from_micros(1_500);
 const MAX_SHORT_SECTION_DURATION: Duration = Duration::from_micros(1_200);
 /// A thread that shares its core would spend its share on spinning.
 const MIN_SPIN_DURATION: Duration = Duration::from_micros(50);
+/// Exceeds most steps that send records.
+pub(super) const RECORD_STEP_TIMEOUT: Duration = Duration::from_micros(800);
+/// While the core is busy, so are the workers' listings and timers, whose steps take up to 2 ms.
+const CONTROL_STEP_TIMEOUT: Duration = Duration::from_millis(3);
 
 /// The state of all threads.
 pub(super) struct SharedState {
@@ -134,9 +138,9 @@ impl SharedState {
         }
     }
 
-    /// Follows each release of the shared lock.
-    pub fn handle_release(&self) {
-        if self.awaits_release.load(SeqCst) {
+    /// Follows each release of the shared lock, which the caller has held since `locked_at`.
+    pub fn handle_release(&self, locked_at: Timestamp) {
+        if self.awaits_release.load(SeqCst) && read_clock() >= locked_at + RECORD_STEP_TIMEOUT {
             self.protocol_notifier.notify();
         }
     }
@@ -146,6 +150,14 @@ impl SharedState {
         match cpu.is_contended() || self.has_long_sections.load(Relaxed) {
             true => MIN_SPIN_DURATION,
             false => MAX_SPIN_DURATION,
+        }
+    }
+
+    /// Returns how long a step of a worker may take before its thread counts as preempted, so that no section waits for it.
+    pub fn get_step_timeout(&self) -> Duration {
+        match self.has_core_backlog.load(Relaxed) || self.has_long_sections.load(Relaxed) {
+            true => CONTROL_STEP_TIMEOUT,
+            false => RECORD_STEP_TIMEOUT,
         }
     }
 

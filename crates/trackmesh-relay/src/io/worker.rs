@@ -120,6 +120,7 @@ impl Worker {
 
     /// Returns the time.
     fn finish_step(&mut self, start: Timestamp) -> Timestamp {
+        self.shard.handle.has_unread_input.store(self.shard.has_unread_input(), Relaxed);
         let (busy_duration, now) = (&self.shard.handle.busy_duration, read_clock());
         busy_duration.add(now.duration_since(start));
         if now >= self.load_sample.0 + LOAD_INTERVAL {
@@ -159,7 +160,7 @@ impl Worker {
         if needs_core {
             shared.request_section(shard.has_paused_input());
         }
-        shared.handle_release();
+        shared.handle_release(now);
         true
     }
 }

@@ -13,7 +13,7 @@ use trackmesh_transport::{get_current_core, read_thread_cpu_time};
 
 use super::balancer::{Balancer, LoadSample, Move, WorkerSample};
 use super::poller::Poller;
-use super::relay_state::{RelayState, SharedState};
+use super::relay_state::{RECORD_STEP_TIMEOUT, RelayState, SharedState};
 use super::shard::{CORE_SHARD, Command, MoveOrder, Selection, Shard, ShardHandle};
 use super::worker::Worker;
 
@@ -21,8 +21,6 @@ use super::worker::Worker;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 /// How often the shards look for sessions that have started or ceased to be suppliers.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
-/// Few steps take this long unless their thread has been preempted.
-const STALLED_STEP_MICROS: u64 = 800;
 /// The protocol thread runs two workers. The first has the sessions that supply records, which must not wait behind others.
 /// Their commit is also cheapest on the thread that has received them.
 const SUPPLIER_SHARD: usize = 1;
@@ -70,7 +68,7 @@ impl WorkerPool {
 
     /// Returns whether a section would stop a worker that is running. One that has no processor core loses nothing.
     pub fn has_active_worker(&self, now: Timestamp) -> bool {
-        let min_time = now.as_micros().saturating_sub(STALLED_STEP_MICROS);
+        let min_time = now.saturating_sub(RECORD_STEP_TIMEOUT).as_micros();
         let is_active = |shard: &Arc<ShardHandle>| {
             shard.active_at.load(SeqCst).max(shard.step_started_at.load(Relaxed)) > min_time
         };
@@ -89,10 +87,11 @@ impl WorkerPool {
         }
     }
 
-    /// Returns whether a worker holds the lock in a step that is long, or that has been preempted.
-    pub fn has_stalled_worker(&self, now: Timestamp) -> bool {
-        let min_start = now.as_micros().saturating_sub(STALLED_STEP_MICROS);
-        self.shards.iter().any(|shard| (1..min_start).contains(&shard.step_started_at.load(Relaxed)))
+    /// Returns how long a request for the lock may wait. It is zero while a holder seems to have been preempted.
+    pub fn get_request_timeout(&self, now: Timestamp, shared: &SharedState) -> Duration {
+        let starts = self.shards.iter().map(|shard| shard.step_started_at.load(Relaxed));
+        let oldest_start = starts.filter(|start| *start > 0).min().map_or(now, Timestamp::from_micros);
+        shared.get_step_timeout().saturating_sub(now.duration_since(oldest_start))
     }
 
     /// Returns whether every worker has had the input that was readable shortly before `time`.

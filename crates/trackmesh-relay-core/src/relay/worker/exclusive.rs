@@ -83,6 +83,12 @@ impl RelayCore {
         self.0.decode_waiting_input(now)
     }
 
+    /// Replaces `handle_timeout` while some thread has not read its sockets. It judges no peer, and returns whether more
+    /// work may be left.
+    pub fn continue_work(&mut self, now: Timestamp) -> bool {
+        self.0.continue_work(now)
+    }
+
     /// Returns its sessions to `worker`, with the commands that the section has produced.
     pub fn detach_worker(&mut self, worker: &mut RelayWorker) {
         if self.0.role.forwarder.get_fan_out().are_workers_attached() {

@@ -71,6 +71,8 @@ pub(super) struct ShardHandle {
     pub busy_duration: DurationCounter,
     /// When the last barrier that has passed was queued, in microseconds.
     barrier_micros: AtomicU64,
+    /// Whether its worker has left input unread in its last step, so that sleep does not show that it has had all.
+    pub has_unread_input: AtomicBool,
     /// The orders that [`Self::order_move`] has sent, and that are not complete.
     pending_order_count: AtomicUsize,
 }
@@ -209,6 +211,7 @@ impl Shard {
                 step_started_at: AtomicU64::new(0),
                 active_at: AtomicU64::new(0),
                 backlog_micros: AtomicU64::new(0),
+                has_unread_input: AtomicBool::new(false),
                 barrier_micros: AtomicU64::new(0),
                 busy_duration,
                 pending_order_count,
@@ -253,6 +256,10 @@ impl Shard {
     /// Returns whether waiting for more work would not let [`Self::run_endpoint`] do more in one call.
     pub fn has_backlog(&self) -> bool {
         !self.may_read() || !self.output_queue.is_empty()
+    }
+
+    pub fn has_unread_input(&self) -> bool {
+        !self.input.is_empty() || !self.transfer_queue.is_empty()
     }
 
     pub fn has_unwritten_output(&self) -> bool {

@@ -110,8 +110,9 @@ impl Shard {
         let requested_at = read_clock();
         // Other shards wait for this attempt.
         *shared.last_move_section.lock() = (requested_at, MAX_MOVE_DURATION);
-        if let Some(state) =
-            shared.lock.try_lock_exclusive(*self.move_blocked_at.get_or_insert(requested_at), false)
+        if let Some(state) = shared
+            .lock
+            .try_lock_exclusive(*self.move_blocked_at.get_or_insert(requested_at), shared.get_step_timeout())
         {
             self.move_blocked_at = None;
             shared.run_section(state, |state, now| self.move_selected_sessions(now, state));

@@ -38,7 +38,7 @@ impl ShardHandle {
     /// Returns whether its endpoint has had the input that was readable shortly before `time`.
     pub fn has_read_input(&self, time: Timestamp) -> bool {
         time <= Timestamp::from_micros(self.barrier_micros.load(Relaxed)) + 2 * BARRIER_INTERVAL
-            || self.notifier.is_sleeping()
+            || (self.notifier.is_sleeping() && !self.has_unread_input.load(Relaxed))
     }
 }
 
