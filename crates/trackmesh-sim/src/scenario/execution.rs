@@ -28,9 +28,11 @@ impl Scenario {
             simulation.world.enable_duplicate_detection(simulation.oracle.conditions.retention);
         }
         if let worker_count @ 1.. = self.worker_count {
-            simulation
-                .world
-                .set_worker_config(crate::WorkerConfig { worker_count, max_wake_delay: millis(1) });
+            simulation.world.set_worker_config(crate::WorkerConfig {
+                worker_count,
+                max_wake_delay: millis(1),
+                pins_sessions: false,
+            });
         }
         let relay_gauges = self.start_relays(simulation)?;
         self.add_nodes(simulation, self.topology.relay_count..self.topology.nodes.len());

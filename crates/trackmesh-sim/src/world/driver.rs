@@ -71,9 +71,15 @@ impl World {
 
     fn call_endpoint<T>(&mut self, node: NodeId, mut call: impl FnMut(&mut dyn Endpoint) -> T) -> T {
         let start = self.is_profiling.then(Instant::now);
-        let (meter, endpoint) = (self.call_meter, self.get_process_mut(node).core.as_endpoint());
+        let (meter, core) = (self.call_meter, &mut self.get_process_mut(node).core);
+        let take_thread_work = |core: &mut Core| match core {
+            Core::Relay(threads) => threads.replace_call_meter(meter),
+            _ => None,
+        };
+        take_thread_work(core);
         let mut result = None;
-        let work = meter(&mut || result = Some(call(endpoint)));
+        let work = meter(&mut || result = Some(call(core.as_endpoint())));
+        let work = take_thread_work(core).unwrap_or(work);
         self.nodes[node.0].max_call_work = work.max(self.nodes[node.0].max_call_work);
         let longest_call = &mut self.nodes[node.0].longest_call;
         *longest_call = start.map_or(Duration::ZERO, |start| start.elapsed()).max(*longest_call);

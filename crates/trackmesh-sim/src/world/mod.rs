@@ -55,6 +55,11 @@ enum Task {
 /// Makes one call, and returns a deterministic measure of its work.
 pub type CallMeter = fn(&mut dyn FnMut()) -> u64;
 
+fn call_without_meter(call: &mut dyn FnMut()) -> u64 {
+    call();
+    0
+}
+
 /// Nodes, links and a clock. The seed and the calls made determine everything that happens.
 pub struct World {
     now: Timestamp,
@@ -101,10 +106,7 @@ impl World {
             host_busy_ratio: None,
             is_verbose: false,
             is_profiling: false,
-            call_meter: |call| {
-                call();
-                0
-            },
+            call_meter: call_without_meter,
             duplicate_detector: None,
             later_version_nodes: BTreeSet::new(),
             worker_config: WorkerConfig::from_environment(),
@@ -119,6 +121,15 @@ impl World {
     /// Applies to the relay processes that start later.
     pub fn set_worker_config(&mut self, config: WorkerConfig) {
         self.worker_config = config;
+    }
+
+    /// Ends the random moves between the threads of later relay processes, for a test that measures the cost of other work.
+    pub fn pin_sessions(&mut self) {
+        self.worker_config.pins_sessions = true;
+    }
+
+    pub fn count_workers(&self) -> usize {
+        self.worker_config.worker_count
     }
 
     /// Starts to measure the wall-clock time of each node's driver, for [`Self::get_run_time`].

@@ -8,6 +8,8 @@ use trackmesh_proto::{
     SessionOptions, Timestamp, WorkerId,
 };
 
+use super::CallMeter;
+
 /// One in this many exclusive sections moves a session.
 const MOVE_INTERVAL: usize = 16;
 /// On average, a move is abandoned after this many sections.
@@ -19,6 +21,8 @@ pub struct WorkerConfig {
     pub worker_count: usize,
     /// The longest time for which a thread has not noticed what another has left for it.
     pub max_wake_delay: Duration,
+    /// Whether each session stays on its first thread.
+    pub pins_sessions: bool,
 }
 
 impl WorkerConfig {
@@ -43,6 +47,21 @@ pub(super) struct RelayThreads {
     section_at: Timestamp,
     writable: VecDeque<SessionId>,
     now: Timestamp,
+    calls: CallMeasurement,
+}
+
+/// One call of the simulator's driver is several calls of the core and of the workers.
+struct CallMeasurement {
+    meter: CallMeter,
+    max_work: u64,
+}
+
+impl CallMeasurement {
+    fn measure_call<T>(&mut self, call: impl FnOnce() -> T) -> T {
+        let (mut call, mut result) = (Some(call), None);
+        self.max_work = self.max_work.max((self.meter)(&mut || result = call.take().map(|call| call())));
+        result.expect("the meter makes the call")
+    }
 }
 
 struct WorkerThread {
@@ -63,7 +82,15 @@ impl RelayThreads {
             section_at: Timestamp::MAX,
             writable: VecDeque::new(),
             now,
+            calls: CallMeasurement { meter: super::call_without_meter, max_work: 0 },
         }
+    }
+
+    /// Measures later calls with `meter`. With workers, it returns and resets the greatest work of the earlier ones.
+    pub fn replace_call_meter(&mut self, meter: CallMeter) -> Option<u64> {
+        let CallMeasurement { max_work, .. } =
+            std::mem::replace(&mut self.calls, CallMeasurement { meter, max_work: 0 });
+        (!self.workers.is_empty()).then_some(max_work)
     }
 
     pub fn as_endpoint(&mut self) -> &mut dyn Endpoint {
@@ -76,17 +103,22 @@ impl RelayThreads {
             return update(&mut self.core);
         }
         (self.now, self.section_at) = (now, Timestamp::MAX);
-        self.core.handle_worker_requests(now);
-        let result = update(&mut self.core);
-        if self.rng.bool() {
-            self.core.decode_waiting_input(now);
-        }
+        self.calls.measure_call(|| self.core.handle_worker_requests(now));
+        let result = self.calls.measure_call(|| update(&mut self.core));
+        self.calls.measure_call(|| match self.rng.u8(..4) {
+            0 => self.core.decode_waiting_input(now),
+            1 => self.core.continue_work(now),
+            _ => false,
+        });
         if let Some((session, owner)) = self.unfinished_move.take() {
             // The others are abandoned.
             if self.rng.usize(..MAX_MOVE_SECTION_COUNT) > 0 {
                 self.continue_move(session, owner);
             }
-        } else if !self.owners.is_empty() && self.rng.usize(..MOVE_INTERVAL) == 0 {
+        } else if !self.config.pins_sessions
+            && !self.owners.is_empty()
+            && self.rng.usize(..MOVE_INTERVAL) == 0
+        {
             let session = self.owners.keys().nth(self.rng.usize(..self.owners.len()));
             self.move_session(*session.expect("the index is in range"));
         }
@@ -94,7 +126,7 @@ impl RelayThreads {
         for index in 0..self.workers.len() {
             let (wake_at, WorkerThread { worker, run_at }) =
                 (self.draw_wake_time(), &mut self.workers[index]);
-            self.core.detach_worker(worker);
+            self.calls.measure_call(|| self.core.detach_worker(worker));
             if worker.poll_timeout() <= now || self.core.has_new_records(worker) {
                 *run_at = wake_at.min(*run_at);
             }
@@ -114,7 +146,7 @@ impl RelayThreads {
     }
 
     fn continue_move(&mut self, session: SessionId, owner: Option<WorkerId>) {
-        if self.core.try_move_session(self.now, session, owner) {
+        if self.calls.measure_call(|| self.core.try_move_session(self.now, session, owner)) {
             self.owners.entry(session).and_modify(|old_owner| *old_owner = owner);
         } else {
             self.unfinished_move = Some((session, owner));
@@ -130,16 +162,21 @@ impl RelayThreads {
         self.now = now;
         let (wake_at, WorkerThread { worker, run_at }) = (self.draw_wake_time(), &mut self.workers[index]);
         self.core.detach_worker(worker);
-        let result = worker.run(now, &self.core, |turn| {
-            let result = serve(turn);
+        self.calls.measure_call(|| worker.run(now, &self.core, |_| {}));
+        let (result, is_core_behind) = worker.run(now, &self.core, |turn| {
+            let result = self.calls.measure_call(|| serve(turn));
             self.writable.extend(std::iter::from_fn(|| turn.poll_writable(now)));
-            result
+            (result, turn.is_core_behind())
         });
         *run_at = worker.poll_timeout();
         if worker.needs_core() {
             self.section_at = self.section_at.min(wake_at);
         }
         self.core.attach_worker(worker);
+        // A real driver passes no more input before that.
+        if is_core_behind {
+            self.update_core(now, |_| {});
+        }
         result
     }
 

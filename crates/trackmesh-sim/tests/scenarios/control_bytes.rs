@@ -18,6 +18,7 @@ struct EditCost {
 /// neighbour that holds half of the routes, and checks that another track is not delayed.
 fn measure_edits_beside_routes(route_count: usize) -> EditCost {
     let world = &mut World::new(5);
+    world.pin_sessions();
     let [origin, edge, neighbour] = add_chain(world, LinkConfig::with_delay(millis(5)));
     let [publisher, other_publisher] =
         [origin, neighbour].map(|relay| world.add_publisher("publisher", &[relay]));

@@ -10,6 +10,7 @@ const ROUTE_COUNT: usize = 100_000;
 
 fn measure_transit_bytes(route_count: usize, neighbour_count: usize) -> i64 {
     let world = &mut World::new(10);
+    world.pin_sessions();
     let [origin, transit] = add_chain(world, LinkConfig::default());
     let publisher = world.add_publisher("publisher", &[origin]);
     create_idle_tracks(world, publisher, "/league", route_count);
@@ -31,6 +32,12 @@ fn route_takes_at_most_400_bytes_and_64_more_per_neighbour() {
         [1, 5].map(|count| (measure_transit_bytes(ROUTE_COUNT, count) - idle_bytes) / ROUTE_COUNT as i64);
     let bytes_per_neighbour = (five - one) / 4;
     assert_at_most("heap bytes of an idle relay", idle_bytes, 1 << 20);
+    // Each thread has its own list of a track's readers, which T10 allows for the gain of T9.
+    if let worker_count @ 1.. = World::new(0).count_workers() as i64 {
+        let max_bytes = 400 + 32 * worker_count;
+        assert_at_most("bytes per route with one neighbour", one, max_bytes + 64);
+        return assert_at_most("bytes per route with five neighbours", five, max_bytes + 5 * 64);
+    }
     assert_at_most("bytes per route and neighbour", bytes_per_neighbour, 64);
     assert_at_most("bytes per route", one - bytes_per_neighbour, 400);
 }

@@ -24,6 +24,7 @@ fn hub_keeps_its_throughput_at_up_to_four_times_its_capacity() {
     let cases = iproduct!([3, MATCH_COUNT], [[80, 160, 240, 320], [200; 4]]);
     run_cases(cases, |simulation, &(peak_match_count, frame_sizes)| {
         let world = &mut simulation.world;
+        world.pin_sessions();
         let hub = world.add_relay("hub");
         world.add_host(HostConfig { core_count: 1, cost_factor: 45.0 }, &[hub]);
         let viewers: [_; VIEWER_COUNT] =
