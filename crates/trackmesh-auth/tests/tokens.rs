@@ -238,3 +238,26 @@ fn refuses_to_issue_a_token_beyond_the_limits() {
     assert!(issue_token(Permissions { subscribe, ..Permissions::default() }, LIFETIME).contains("16384"));
     assert!(issue_token(Permissions::default(), Duration::MAX).contains("100 years"));
 }
+
+#[test]
+fn counts_sessions_by_token_id_or_else_by_the_claims() {
+    let (signer, verifier) = generate_keys();
+    let read_limit = |mut claims: Value| {
+        claims["exp"] = json!(9_000_000_000_u64);
+        verifier.authorize(&sign_claims(&signer, "EdDSA", &claims)).map(|grant| grant.identity.session_limit)
+    };
+    let keys =
+        [("a", Some("t")), ("b", Some("t")), ("a", None), ("a", None), ("b", None)].map(|(subject, id)| {
+            read_limit(json!({"sub": subject, "jti": id, "max_sessions": 2})).unwrap().unwrap().token_key
+        });
+    assert_eq!(Vec::from_iter(keys.windows(2).map(|pair| pair[0] == pair[1])), [true, false, true, false]);
+    assert_eq!(read_limit(json!({"max_sessions": null})), Ok(None));
+    for value in [json!(0), json!(-1), json!(1.5), json!("2")] {
+        assert!(
+            read_limit(json!({"max_sessions": value}))
+                .unwrap_err()
+                .detail
+                .contains("`max_sessions` is not an integer")
+        );
+    }
+}

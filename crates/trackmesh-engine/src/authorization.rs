@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use crate::{CloseReason, PrefixSet};
+use crate::{CloseReason, PrefixSet, SessionLimit};
 
 /// What a client may do.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -27,6 +27,8 @@ pub struct TokenIdentity {
     pub audiences: Option<Vec<String>>,
     /// The `exp` claim.
     pub expiry: Option<SystemTime>,
+    /// The `max_sessions` claim.
+    pub session_limit: Option<SessionLimit>,
     /// The `gateway` claim.
     pub is_gateway: bool,
     /// The SHA-256 digest of the public key that verified the signature.

@@ -140,6 +140,8 @@ pub struct ClientConfig {
     pub name: String,
     /// The credential that the relay checks; empty for none.
     pub token: String,
+    /// A random number by which a relay recognises this client's earlier session, for `max_sessions`; or 0.
+    pub client_id: u64,
     /// The address of a gateway's admin API, and otherwise empty.
     pub admin_address: String,
     /// The lag at which the relay skips to the newest group (D11). `None` is just under retention.
@@ -160,6 +162,7 @@ impl Default for ClientConfig {
         Self {
             name,
             token,
+            client_id: 0,
             admin_address: String::new(),
             max_lag,
             rewind,

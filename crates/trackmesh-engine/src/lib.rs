@@ -38,6 +38,7 @@ pub mod store;
 #[doc(hidden)]
 pub mod test_paths;
 pub mod timer;
+mod token_sessions;
 pub mod tombstone_log;
 
 pub use authorization::{Authorizer, Grant, TokenIdentity};
@@ -49,4 +50,5 @@ pub use endpoint::{Credential, Endpoint, OutputStatus, SessionEvent, SessionOpti
 pub use engine::SessionListing;
 pub use handoff::WorkerId;
 pub use store::CacheShortfall;
+pub use token_sessions::{Rival, SessionLimit, TokenSessions};
 pub use trackmesh_wire::*;

@@ -14,6 +14,7 @@ use trackmesh_proto::{Authorizer, Grant, check_source_priority};
 use crate::context::Context;
 use crate::names::parse_broadcast_prefix;
 use crate::refusal::{Refusal, truncate_text};
+use crate::token_limiter::TokenPermit;
 use crate::url_query::UrlQuery;
 
 /// What an accepted client has requested and been granted.
@@ -29,6 +30,8 @@ pub(crate) struct Access {
     pub source_priority: u8,
     /// How far behind the live edge it views.
     pub rewind: Duration,
+    /// Set at its admission, if the token has `max_sessions`.
+    pub token_permit: Option<TokenPermit>,
 }
 
 impl Context {
@@ -84,6 +87,7 @@ impl Context {
             viewable,
             source_priority,
             rewind: query.rewind.unwrap_or_default(),
+            token_permit: None,
         })
     }
 }

@@ -30,6 +30,7 @@ pub(crate) struct Context {
     pub phase: watch::Sender<Phase>,
     pub egress: EgressHandle,
     pub sessions: SessionTable,
+    pub token_limiter: crate::token_limiter::TokenLimiter,
     pub viewer_metrics: Arc<ViewerMetrics>,
     /// The bound address.
     pub listen_address: std::net::SocketAddr,

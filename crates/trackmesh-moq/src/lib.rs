@@ -38,6 +38,7 @@ mod server;
 mod session;
 mod session_table;
 mod steering;
+mod token_limiter;
 mod transport;
 mod url_query;
 mod varint;

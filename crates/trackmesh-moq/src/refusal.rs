@@ -36,6 +36,8 @@ pub(crate) enum Refusal {
     #[error("too_many_sessions: the descriptor limit of {descriptor_limit} allows no further TCP connection")]
     #[strum(serialize = "too_many_sessions")]
     TooManyConnections { descriptor_limit: u64 },
+    #[error("token_in_use: the token's `max_sessions` is {max_sessions}")]
+    TokenInUse { max_sessions: std::num::NonZeroU32 },
     #[error("draining: the gateway is shutting down")]
     Draining,
     #[error("invalid_source_priority: `source_priority` is {0:?}, and must be from 0 to 255")]
@@ -74,6 +76,7 @@ impl Refusal {
             Self::PublishFailed(_) => Error::App(6),
             Self::Overloaded => Error::App(7),
             Self::TooManySessions { .. } | Self::TooManyConnections { .. } => Error::App(8),
+            Self::TokenInUse { .. } => Error::App(13),
             Self::Draining => Error::App(9),
             Self::InvalidSourcePriority(_) => Error::App(10),
             Self::InvalidParameter(_) => Error::App(11),

@@ -83,6 +83,7 @@ impl Gateway {
             phase,
             egress: egress_handle,
             sessions: SessionTable::new(worker_count),
+            token_limiter: Default::default(),
             loads: (0..worker_count).map(|_| Default::default()).collect(),
             feeds: (0..worker_count).map(|_| Default::default()).collect(),
             memory,

@@ -85,8 +85,16 @@ where
         context.sessions.record_refusal(&refusal);
         refusal.to_wire_error()
     };
-    let (access, kind) = match async { admit_client(&context, link.worker_index, access?, role).await }.await
-    {
+    let admission = async {
+        let (mut access, kind) = admit_client(&context, link.worker_index, access?, role).await?;
+        if let Some(limit) = access.grant.identity.session_limit {
+            let permit =
+                context.token_limiter.acquire_permit(limit, link.address.ip(), link.connection.clone());
+            access.token_permit = Some(Box::pin(permit).await?);
+        }
+        Ok((access, kind))
+    };
+    let (access, kind) = match admission.await {
         Ok(admission) => admission,
         Err(refusal) => {
             let overflow_url = overflow_url
@@ -225,6 +233,7 @@ impl ClientSession {
             error = session.closed() => Ok(error),
             Some(Err(refusal)) = async { Some(Box::pin(ingest.as_mut()?.copy_broadcasts(session.version())).await) } => Err(refusal),
             Err(refusal) = client.follow_policy() => Err(refusal),
+            Some(refusal) = async { Some(client.access.token_permit.as_ref()?.wait_for_replacement().await) } => Err(refusal),
             Ok(()) = overload_signal => Err(Refusal::Overloaded),
             () = client.follow_drain(&mut has_sent_goaway) => Err(Refusal::Draining),
             never = client.follow_activity(broadcasts) => match never {},
@@ -236,6 +245,8 @@ impl ClientSession {
             // The MoQ library closes a lost connection with an internal error, which can hide the transport's.
             Ok(moq_net::Error::Transport(_) | moq_net::Error::Session(SessionError::Internal)) => true,
             Ok(_) | Err(Refusal::Draining) => has_sent_goaway,
+            // The newer session may be this encoder's.
+            Err(Refusal::TokenInUse { .. }) => true,
             Err(_) => false,
         };
         let reason = match result {

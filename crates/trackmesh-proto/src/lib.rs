@@ -12,9 +12,10 @@ pub use trackmesh_engine::{
     Alias, Authorizer, CacheShortfall, ClientConfig, CloseCode, CloseReason, ConfigError, CpuLoad,
     CpuMonitor, Credential, DEFAULT_PRIORITY, EditError, EditId, Endpoint, Epoch, FetchId, GapReason, Grant,
     InterestClass, Limits, OriginId, OutputStatus, Path, PathError, PeerKind, Prefix, PrefixGapReason,
-    PrefixSet, Rate, RelayConfig, RelayId, RelayIdError, Scope, Seq, SessionEvent, SessionId, SessionListing,
-    SessionOptions, Source, SourceHistory, ThreadTimes, Timers, Timestamp, TokenIdentity, WorkerId,
-    check_source_priority, dial, get_counted_work, join_timing, limits, status, wire,
+    PrefixSet, Rate, RelayConfig, RelayId, RelayIdError, Rival, Scope, Seq, SessionEvent, SessionId,
+    SessionLimit, SessionListing, SessionOptions, Source, SourceHistory, ThreadTimes, Timers, Timestamp,
+    TokenIdentity, TokenSessions, WorkerId, check_source_priority, dial, get_counted_work, join_timing,
+    limits, status, wire,
 };
 pub use trackmesh_relay_core::{
     EXPIRY_CHECK_INTERVAL, MIN_EDGE_TRANSIT_COST, RelayCore, RelayWorker, TrackScan, TrackView, WorkerTurn,

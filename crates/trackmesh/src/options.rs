@@ -122,10 +122,12 @@ impl ClientOptions {
         }
         timers.validate().map_err(|error| Error::InvalidOptions(error.to_string()))?;
         let source_priority = source_priority.unwrap_or(trackmesh_client_core::DEFAULT_PRIORITY);
+        let client_id = crate::driver::generate_seed();
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         let clock_offset =
             unix_time.saturating_sub(Duration::from_micros(trackmesh_transport::read_clock().as_micros()));
         Ok(ClientConfig {
+            client_id,
             name,
             token,
             admin_address,

@@ -1,12 +1,14 @@
 //! The JWT payload. Each refusal names its claim.
 
+use std::num::NonZeroU32;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
-use trackmesh_engine::{CloseCode, CloseReason, Prefix, PrefixSet, TokenIdentity};
+use trackmesh_engine::{CloseCode, CloseReason, Prefix, PrefixSet, SessionLimit, TokenIdentity};
 
 use super::{Permissions, TokenLabels, build_refusal};
+use crate::compute_hash;
 
 /// How far the issuer's clock may be ahead. `exp` has no leeway, because it ends a session.
 const NOT_BEFORE_LEEWAY: Duration = Duration::from_secs(60);
@@ -29,6 +31,7 @@ impl Claims {
             ("publish", json!(list_prefixes(&permissions.publish))),
             ("subscribe", json!(list_prefixes(&permissions.subscribe))),
             ("max_source_priority", json!(labels.max_source_priority)),
+            ("max_sessions", json!(labels.max_sessions)),
             ("gateway", json!(labels.is_gateway.then_some(true))),
             ("admin", json!(permissions.is_admin.then_some(true))),
         ];
@@ -77,8 +80,18 @@ impl Claims {
             Value::String(audience) => Some(vec![audience.clone()]),
             _ => Vec::deserialize(value).ok(),
         };
+        let id = self.parse_claim("jti", "a string", to_text)?;
+        let max_sessions = self.parse_claim("max_sessions", "an integer from 1 to 4294967295", |value| {
+            NonZeroU32::deserialize(value).ok()
+        })?;
+        // The signature is no part of the key, because the holder of an ES256 token can change it.
+        let session_limit = max_sessions.map(|max_sessions| {
+            let name = id.clone().unwrap_or_else(|| json!(self.0).to_string());
+            SessionLimit { token_key: compute_hash([&key_digest, name.as_bytes()].concat()), max_sessions }
+        });
         Ok(TokenIdentity {
-            id: self.parse_claim("jti", "a string", to_text)?,
+            id,
+            session_limit,
             subject: self.parse_claim("sub", "a string", to_text)?,
             audiences: self.parse_claim("aud", "a string or an array of strings", to_list)?,
             expiry: self.parse_time("exp")?.map(|time| UNIX_EPOCH + time),

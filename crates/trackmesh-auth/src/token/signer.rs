@@ -1,5 +1,6 @@
 //! Issuing tokens, which are signed with Ed25519.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
@@ -27,6 +28,8 @@ pub struct TokenLabels {
     pub audience: Option<String>,
     /// The `max_source_priority` claim.
     pub max_source_priority: Option<u8>,
+    /// The `max_sessions` claim.
+    pub max_sessions: Option<NonZeroU32>,
     /// The `gateway` claim.
     pub is_gateway: bool,
 }

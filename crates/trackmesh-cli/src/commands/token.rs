@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
+use std::num::NonZeroU32;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
@@ -57,6 +58,10 @@ enum Command {
         /// The highest source priority with which the holder may publish [default: any]
         #[arg(long, value_name = "0-255", allow_negative_numbers = true)]
         max_source_priority: Option<u8>,
+
+        /// The most sessions that the token may have on one relay or gateway [default: any]
+        #[arg(long, value_name = "COUNT", allow_negative_numbers = true)]
+        max_sessions: Option<NonZeroU32>,
 
         /// Lets a gateway name its admin address to relays, for `verify` and /v1/targets
         #[arg(long)]
@@ -125,6 +130,7 @@ pub fn run(args: Args) -> Result<(), CliError> {
             subject,
             audience,
             max_source_priority,
+            max_sessions,
             gateway,
             lifetime,
             output,
@@ -135,7 +141,8 @@ pub fn run(args: Args) -> Result<(), CliError> {
                 is_admin: grant.admin,
             };
             let signer = Pem::read_file(key).and_then(TokenSigner::from_pem).map_err(CliError::usage)?;
-            let labels = TokenLabels { id, subject, audience, max_source_priority, is_gateway: gateway };
+            let labels =
+                TokenLabels { id, subject, audience, max_source_priority, max_sessions, is_gateway: gateway };
             let token =
                 signer.issue_labelled_token(&permissions, labels, *lifetime).map_err(CliError::usage)?;
             let Some(path) = output else { return print_line(token) };
@@ -164,6 +171,7 @@ pub fn run(args: Args) -> Result<(), CliError> {
                 "publish": list_prefixes(permissions.publish),
                 "subscribe": list_prefixes(permissions.subscribe),
                 "admin": permissions.is_admin,
+                "max_sessions": identity.session_limit.map(|limit| limit.max_sessions),
                 "gateway": identity.is_gateway,
                 "max_source_priority": max_source_priority,
                 "remaining_seconds": lifetime.as_secs(),

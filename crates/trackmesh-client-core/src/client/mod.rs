@@ -167,6 +167,11 @@ impl Client {
         Hello {
             max_lag: *max_lag,
             token: Token(token.into()),
+            // Two addresses may lead to one relay, where the sessions must not replace each other.
+            client_id: match self.config.client_id {
+                client_id @ 1.. if !token.is_empty() => client_id.wrapping_add(relay_index as u64),
+                _ => 0,
+            },
             admin_address: self.config.admin_address.clone(),
             accepts_token_refusal: true,
             ..Hello::new(self.kind, name)

@@ -37,6 +37,7 @@ use crate::memory::MeteredPublisher;
 use crate::names::{get_broadcast_name, parse_broadcast_prefix};
 use crate::origin::{resolve_again, spawn_origin};
 use crate::refusal::{Refusal, truncate_text};
+use crate::token_limiter::connect_limited_publisher;
 
 pub(crate) struct Ingest {
     /// Receives the client's announcements.
@@ -45,6 +46,7 @@ pub(crate) struct Ingest {
     client_options: ClientOptions,
     /// Whether the client publishes with its own token, and not with the gateway's.
     is_authenticated: bool,
+    has_session_limit: bool,
     token_renewal: JoinSet<()>,
     source_priority: u8,
     source_ids: SourceIds,
@@ -86,6 +88,7 @@ impl Ingest {
             context,
             client_options,
             is_authenticated: access.is_authenticated,
+            has_session_limit: access.token_permit.is_some(),
             token_renewal: JoinSet::new(),
             source_priority,
             source_ids,
@@ -267,7 +270,10 @@ impl Ingest {
                 token.mark_changed();
             }
         }
-        let publisher = Publisher::connect(&self.context.config.relays, self.client_options.clone()).await?;
+        let publisher = match self.has_session_limit {
+            true => connect_limited_publisher(&self.context.config.relays, &self.client_options).await?,
+            false => Publisher::connect(&self.context.config.relays, self.client_options.clone()).await?,
+        };
         if let Some(token) = gateway_token {
             self.token_renewal.spawn(follow_token(publisher.clone(), token));
         }

@@ -11,6 +11,7 @@ use crate::timer::Timer;
 use crate::wire::{Hello, SessionMessage};
 use crate::{
     Authorizer, CloseCode, CloseReason, Credential, Grant, OriginId, RelayId, SessionId, TokenIdentity,
+    TokenSessions,
 };
 
 /// Bounds how long a session outlives its token after a step of the wall clock.
@@ -23,6 +24,7 @@ pub(super) struct Admission {
     grants: BTreeMap<SessionId, Grant>,
     /// The tokens that have not expired. A step of the wall clock keeps their order, so only the first is polled.
     expiries: BTreeSet<(SystemTime, SessionId)>,
+    pub token_sessions: TokenSessions<SessionId>,
 }
 
 impl Admission {
@@ -42,31 +44,28 @@ impl Admission {
         self.grants.get(&session)
     }
 
-    /// Sets or replaces the grant of a client's session.
-    pub fn authorize_client(
-        &mut self,
-        context: &mut Context,
-        session: &mut Session,
-        token: &str,
-    ) -> Result<(), CloseReason> {
-        let grant = match (&session.options.credential, &self.authorizer) {
+    /// Returns the grant of a client that presents `token`.
+    pub fn verify_client(&self, session: &Session, token: &str) -> Result<Grant, CloseReason> {
+        match (&session.options.credential, &self.authorizer) {
             // A relay's certificate already gives access to every track.
-            (Credential::Trusted | Credential::Relay(_), _) => Grant::unrestricted(),
-            (Credential::Anonymous, Some(authorizer)) => {
-                let grant = check_grant(authorizer.authorize(token)?)?;
-                session.token_identity = Some(grant.identity.clone().into());
-                grant
-            }
+            (Credential::Trusted | Credential::Relay(_), _) => Ok(Grant::unrestricted()),
+            (Credential::Anonymous, Some(authorizer)) => check_grant(authorizer.authorize(token)?),
             (Credential::Anonymous, None) => {
-                return Err(CloseReason::new(CloseCode::Unauthenticated, "this relay has no token keys"));
+                Err(CloseReason::new(CloseCode::Unauthenticated, "this relay has no token keys"))
             }
-        };
+        }
+    }
+
+    /// Sets or replaces the grant of a client's session.
+    pub fn set_grant(&mut self, context: &mut Context, session: &mut Session, grant: Grant) {
+        if matches!(session.options.credential, Credential::Anonymous) {
+            session.token_identity = Some(grant.identity.clone().into());
+        }
         self.remove_expiry(context, session.id);
         self.expiries.extend(grant.identity.expiry.map(|expiry| (expiry, session.id)));
         let delay = self.read_check_delay(session.id, &grant).or(grant.lifetime);
         context.start_timer(Timer::Token(session.id), delay.unwrap_or(Duration::MAX));
         self.grants.insert(session.id, grant);
-        Ok(())
     }
 
     /// Starts [`Timer::Token`] again, unless the token has expired by the authorizer's clock.
@@ -111,6 +110,7 @@ impl Admission {
     pub fn remove_session(&mut self, context: &mut Context, session: SessionId) {
         self.remove_expiry(context, session);
         self.grants.remove(&session);
+        self.token_sessions.remove_session(session);
         context.timer_table.stop(Timer::Token(session));
     }
 }

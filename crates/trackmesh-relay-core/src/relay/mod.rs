@@ -37,6 +37,7 @@ mod scans;
 mod shared_claims;
 mod shared_count;
 mod snapshot;
+mod token_limits;
 mod track_snapshot;
 mod upstream;
 mod worker;

@@ -20,7 +20,7 @@ const MAX_CLIENT_RESUME_BYTES: usize = 2 << 20;
 
 impl Relay {
     pub fn admit_peer(&mut self, node: &mut Node, id: SessionId, hello: &Hello) -> Result<(), CloseReason> {
-        let (session, max_sessions) = (&mut node.sessions[Slot::from(id)], self.config.limits.max_sessions);
+        let (session, max_sessions) = (&node.sessions[Slot::from(id)], self.config.limits.max_sessions);
         // Clients cannot use up the sessions that links need.
         let client_count = if hello.kind == PeerKind::Relay { 0 } else { self.admission.count_clients() };
         if self.neighbours.len() + client_count >= max_sessions {
@@ -38,7 +38,20 @@ impl Relay {
                 format!("the descriptor limit allows {client_count} clients beside {link_count} links");
             return Err(CloseReason::new(CloseCode::TooManySessions, detail));
         }
-        self.admission.authorize_client(&mut node.context, session, &hello.token.0)
+        self.authorize_client(node, id, &hello.token.0, hello.client_id)
+    }
+
+    fn authorize_client(
+        &mut self,
+        node: &mut Node,
+        id: SessionId,
+        token: &str,
+        client_id: u64,
+    ) -> Result<(), CloseReason> {
+        let grant = self.admission.verify_client(&node.sessions[Slot::from(id)], token)?;
+        self.count_token_session(node, id, grant.identity.session_limit, client_id)?;
+        self.admission.set_grant(&mut node.context, &mut node.sessions[Slot::from(id)], grant);
+        Ok(())
     }
 
     /// Derives an established session's policies from its grant and the configured limits.
@@ -169,8 +182,7 @@ impl Relay {
         let old_rights =
             self.admission.get_grant(id).map(|grant| (grant.publish.clone(), grant.max_source_priority));
         // A signature check, or a visit of every track, takes as long as a whole slice of other input.
-        if let Err(reason) =
-            self.admission.authorize_client(&mut node.context, &mut node.sessions[slot], token)
+        if let Err(reason) = self.authorize_client(node, id, token, node.sessions[slot].get_peer().client_id)
         {
             node.context.budget.exhaust();
             return refuse_token(node, id, reason);

@@ -119,6 +119,7 @@ mod stall_notices;
 mod subscriber_recovery;
 mod succession;
 mod tails;
+mod token_limits;
 mod token_renewals;
 mod tombstone_floods;
 mod transit_limits;

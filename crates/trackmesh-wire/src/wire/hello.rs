@@ -23,6 +23,7 @@ const REPORTS_DRAINS: u8 = 10;
 const ACCEPTS_TOKEN_REFUSAL: u8 = 11;
 const IS_EDGE: u8 = 12;
 const ACCEPTS_HEARTBEAT_INTERVAL: u8 = 16;
+const CLIENT_ID: u8 = 30;
 
 /// The first message in each direction.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -40,6 +41,8 @@ pub struct Hello {
     pub max_lag: Option<Duration>,
     pub admin_address: String,
     pub token: Token,
+    /// Equal in a client's successive sessions with one relay; or 0.
+    pub client_id: u64,
     /// The longest time between two `ACK`s of the sender (L1).
     pub heartbeat_interval: Option<Duration>,
     /// The prefixes, and separately the routes, that a relay accepts from a neighbour (E10).
@@ -74,6 +77,7 @@ impl Hello {
             max_lag,
             admin_address,
             token,
+            client_id: 0,
             heartbeat_interval,
             max_entries,
             partition,
@@ -119,6 +123,7 @@ impl Hello {
             self.accepts_heartbeat_interval.then_some(()),
             |_, ()| {},
         );
+        write_parameter(body, CLIENT_ID, Some(self.client_id).filter(|id| *id != 0), Vec::write_u64);
         self.parameters.encode(body);
     }
 
@@ -150,6 +155,7 @@ impl Hello {
                 ACCEPTS_TOKEN_REFUSAL => hello.accepts_token_refusal = true,
                 IS_EDGE => hello.is_edge = Some(value.read_bool("is_edge")?),
                 ACCEPTS_HEARTBEAT_INTERVAL => hello.accepts_heartbeat_interval = true,
+                CLIENT_ID => hello.client_id = value.read_u64()?,
                 _ => return Ok(false),
             }
             Ok(true)

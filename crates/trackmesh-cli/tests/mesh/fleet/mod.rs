@@ -7,3 +7,4 @@ mod drift;
 mod monitoring;
 #[cfg(target_os = "linux")]
 mod scaling;
+mod token_limits;

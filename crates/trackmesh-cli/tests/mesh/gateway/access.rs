@@ -517,3 +517,65 @@ async fn bounds_a_replay_by_the_grant_and_the_deny_list() {
     secured.load_deny_list(r#"prefixes = ["/league/match-1"]"#);
     assert!(await_with_timeout("the denial", track.recv_group()).await.is_err());
 }
+
+fn issue_limited_token(secured: &SecuredGateway, max_sessions: u32) -> String {
+    secured.issue_labelled_token(TokenLabels {
+        max_sessions: max_sessions.try_into().ok(),
+        ..TokenLabels::default()
+    })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn refuses_a_session_beyond_max_sessions_unless_another_is_dead() {
+    let mut secured = SecuredGateway::start();
+    let token = issue_limited_token(&secured, 2);
+    let live = secured.connect_client("https", "/", &token);
+    let proxy = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let address = std::mem::replace(&mut secured.gateway.address, proxy.local_addr().unwrap().to_string());
+    let _dead = secured.connect_client("https", "/", &token);
+    let gateway_address = address.parse().unwrap();
+    secured.gateway.address = address;
+    let forwarding = tokio::spawn(async move {
+        let (mut buffer, mut client_address) = (vec![0; 1 << 16], gateway_address);
+        loop {
+            let (length, sender) = proxy.recv_from(&mut buffer).await.unwrap();
+            let receiver = if sender == gateway_address { client_address } else { gateway_address };
+            client_address = if sender == gateway_address { client_address } else { sender };
+            proxy.send_to(&buffer[..length], receiver).await.unwrap();
+        }
+    });
+    secured.gateway.wait_for_metric("gateway_sessions", 2);
+
+    secured.connect_client("https", "/", &token).assert_closed("App(13)").await;
+
+    forwarding.abort();
+    drop(forwarding.await);
+    let returning = secured.connect_client("https", "/", &token);
+    let encoder = secured.connect_client("https", "/", &issue_limited_token(&secured, 1));
+    let _camera = encoder.publish_camera("cam");
+    for viewer in [&live, &returning] {
+        viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    }
+    secured.gateway.wait_for_metric(r#"gateway_refusals_total{reason="token_in_use"}"#, 2);
+    secured.gateway.wait_for_metric("gateway_sessions", 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn replaces_a_websocket_encoder_although_the_relay_still_has_its_session() {
+    let secured = SecuredGateway::start();
+    let token = issue_limited_token(&secured, 1);
+    let viewer = secured.connect_client("https", "/", &issue_limited_token(&secured, 1));
+    let first = secured.connect_client("wss", "/", &token);
+    let first_camera = first.publish_camera("cam-1");
+    viewer.subscribe_track("cam-1", VIDEO_TRACK).await.unwrap();
+    let _group = first_camera.start_group(0, "first");
+
+    let second = secured.connect_client("wss", "/", &token);
+    let camera = second.publish_camera("cam-2");
+
+    let mut track = viewer.subscribe_track("cam-2", VIDEO_TRACK).await.unwrap();
+    let _group = camera.start_group(0, "second");
+    expect_group(&mut track, 0, "second").await;
+    secured.gateway.wait_for_metric(r#"gateway_refusals_total{reason="token_in_use"}"#, 1);
+    await_with_timeout("the close", first.connection.closed()).await.unwrap_err();
+}
