@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped"
 
+      - alert: TrackmeshNoTargets
+        expr: absent(up{job="trackmesh"})
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No relay has listed the mesh at /v1/targets"
+
       - alert: TrackmeshRelayNotReady
         expr: trackmesh_ready == 0
         for: 1m
@@ -36,6 +43,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The link from {{ $labels.instance }} to {{ $labels.peer }} is down"
+
+      - alert: TrackmeshLinksMissing
+        expr: trackmesh_missing_links > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} of its links with the hubs of a DNS name"
 
       # It has no `for`, because groups are skipped once the lag reaches 9 s.
       - alert: TrackmeshLinkLag
@@ -115,6 +129,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} could not reload a file, so a revocation may not be in force"
+
+      - alert: TrackmeshDenyListStale
+        expr: trackmesh_deny_list_failed == 1 or trackmesh_deny_list_age_seconds > 15
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot update its deny list, so a revocation may not be in force"
 
       - alert: TrackmeshBackupOnAir
         expr: trackmesh_backups_on_air > 0

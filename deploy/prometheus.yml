@@ -7,14 +7,25 @@ scrape_configs:
   - job_name: trackmesh
     scrape_interval: 5s
     scheme: https
-    tls_config:
+    tls_config: &relay_tls
       ca_file: ca.pem
       server_name: relay.trackmesh
-    authorization:
+    authorization: &admin_token
       # trackmesh token issue --admin --lifetime 90days --output prometheus.jwt
       credentials_file: prometheus.jwt
-    file_sd_configs:
-      - files: [three-regions/targets.yml]
+    # Any relay lists the whole mesh. Two are asked, so that one may fail.
+    http_sd_configs:
+      - url: https://eu-hub-1.example.net:9443/v1/targets
+        refresh_interval: 20s
+        tls_config: *relay_tls
+        authorization: *admin_token
+      - url: https://eu-hub-2.example.net:9443/v1/targets
+        refresh_interval: 20s
+        tls_config: *relay_tls
+        authorization: *admin_token
+    relabel_configs: &group_label
+      - source_labels: [__meta_trackmesh_group]
+        target_label: group
 
   - job_name: trackmesh-gateway
     scrape_interval: 5s
@@ -22,7 +33,14 @@ scrape_configs:
     # A target's host must be a name in its --listen-cert. Remove `tls_config` if that is from a public CA.
     tls_config:
       ca_file: ca.pem
-    authorization:
-      credentials_file: prometheus.jwt
-    file_sd_configs:
-      - files: [three-regions/gateway-targets.yml]
+    authorization: *admin_token
+    http_sd_configs:
+      - url: https://eu-hub-1.example.net:9443/v1/targets?kind=gateway
+        refresh_interval: 20s
+        tls_config: *relay_tls
+        authorization: *admin_token
+      - url: https://eu-hub-2.example.net:9443/v1/targets?kind=gateway
+        refresh_interval: 20s
+        tls_config: *relay_tls
+        authorization: *admin_token
+    relabel_configs: *group_label

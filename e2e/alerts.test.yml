@@ -6,6 +6,8 @@ tests:
   - interval: 1h
     input_series:
       - { series: 'trackmesh_reload_failed{instance="a"}', values: 0 1 0 }
+      - { series: 'up{job="trackmesh"}', values: 1 1 1 }
+      - { series: 'trackmesh_deny_list_failed{instance="a"}', values: 1 1 0 }
       - { series: 'trackmesh_backups_on_air{instance="a"}', values: 3 3 0 }
       - { series: 'trackmesh_gateway_backups_on_air{instance="a"}', values: 2 2 0 }
     alert_rule_test:
@@ -14,6 +16,11 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: critical }
             exp_annotations: { summary: "a could not reload a file, so a revocation may not be in force" }
+      - eval_time: 1h
+        alertname: TrackmeshDenyListStale
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations: { summary: "a cannot update its deny list, so a revocation may not be in force" }
       - eval_time: 1h
         alertname: TrackmeshBackupOnAir
         exp_alerts:

@@ -1,8 +1,12 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { sign } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { createServer } from "node:https";
+import { connect, createServer as createTcpServer } from "node:net";
 import { join } from "node:path";
+import { pipeline } from "node:stream";
 import { it } from "node:test";
 
 import { CREDENTIAL_FLAGS, REPOSITORY, TRACKMESH, copyWithCredentials, spawnProcess, startProxy, startRelay, waitUntil } from "./harness.js";
@@ -19,7 +23,7 @@ it("accepts each file of the three-region example", () => {
   }
 });
 
-it("raises the alerts for a failed reload, a backup on air and an expiring gateway token", () => {
+it("raises the alerts for a failed reload, a stale deny list, a backup on air and an expiring gateway token", () => {
   execFileSync("promtool", ["test", "rules", join(REPOSITORY, "e2e/alerts.test.yml")]);
 });
 
@@ -38,13 +42,24 @@ it("accepts a token that OpenSSL signed with the generated key", async (test) =>
 it("gives Prometheus every metric that the rules and the dashboard name, and an alert that names a lagging link", async (test) => {
   const cwd = copyWithCredentials("deploy");
   const relay = await startRelay(test, "relay", ["--admin", "0.0.0.0:0", ...CREDENTIAL_FLAGS], { cwd });
-  writeFileSync(join(cwd, "three-regions/targets.yml"), `- targets: ["${relay.adminAddress}"]`);
-  execFileSync(TRACKMESH, ["cert", "gateway", "--host", "127.0.0.1"], { cwd });
-  execFileSync(TRACKMESH, ["token", "issue", "--subscribe", "/", "--output", "gateway.jwt"], { cwd });
-  const gatewayFlags = "--listen=127.0.0.1:0 --admin=0.0.0.0:0 --listen-cert=gateway.pem --listen-key=gateway.key";
+  const config = readFileSync(join(cwd, "prometheus.yml"), "utf8");
+  writeFileSync(join(cwd, "prometheus.yml"), config.replaceAll(/eu-hub-\d.example.net:9443/g, relay.adminAddress).replaceAll("20s", "2s"));
+  execFileSync(TRACKMESH, ["cert", "gateway", "--host", "127.0.0.1", "--host", "0.0.0.0"], { cwd });
+  execFileSync(TRACKMESH, ["token", "issue", "--subscribe", "/", "--gateway", "--output", "gateway.jwt"], { cwd });
+  const [cert, key] = ["gateway.pem", "gateway.key"].map((name) => readFileSync(join(cwd, name)));
+  const listServer = createServer({ cert, key }, (_, response) => response.end("version = 1"));
+  await once(listServer.listen(0, "127.0.0.1").unref(), "listening");
+  // The gateway's port is known only after its start, so it advertises that of a proxy. A loopback address would mean HTTP.
+  let gatewayPort;
+  const adminProxy = createTcpServer((client) => pipeline(client, connect(gatewayPort, "127.0.0.1"), client, () => client.destroy()));
+  await once(adminProxy.listen(0, "127.0.0.1").unref(), "listening");
+  const gatewayFlags = [
+    "--listen=127.0.0.1:0 --listen-cert=gateway.pem --listen-key=gateway.key",
+    `--admin=0.0.0.0:0 --admin-advertise=0.0.0.0:${adminProxy.address().port}`,
+    `--deny-list=https://127.0.0.1:${listServer.address().port}/ --deny-list-ca=ca.pem --state-dir=state`,
+  ].join(" ");
   const gatewayCommand = `gateway --relay=${relay.address} --ca=ca.pem --token-file=gateway.jwt --token-key=token.pub ${gatewayFlags}`;
-  const gatewayPort = await spawnProcess(test, TRACKMESH, gatewayCommand.split(" "), { cwd }).waitForOutput(/admin=\S+:(\d+)\s/);
-  writeFileSync(join(cwd, "three-regions/gateway-targets.yml"), `- targets: ["127.0.0.1:${gatewayPort}"]`);
+  gatewayPort = await spawnProcess(test, TRACKMESH, gatewayCommand.split(" "), { cwd }).waitForOutput(/admin=\S+:(\d+)\s/);
   execFileSync("promtool", ["check", "config", "--lint-fatal", "prometheus.yml"], { cwd });
   const prometheusFlags = ["--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0"];
   const prometheus = spawnProcess(test, "prometheus", prometheusFlags, { cwd });
@@ -72,7 +87,7 @@ it("gives Prometheus every metric that the rules and the dashboard name, and an 
   const findAlert = async () => (await requestApi("alerts")).alerts.find(({ labels }) => labels.alertname === "TrackmeshLinkLag");
   const { state, annotations } = await waitUntil("the lag alert is active", findAlert);
   assert.equal(state, "firing");
-  assert.match(annotations.summary, new RegExp(`from ${relay.adminAddress} to edge lags by`));
+  assert.match(annotations.summary, new RegExp(`from ${relay.adminAddress.replace("127.0.0.1", "0.0.0.0")} to edge lags by`));
   assert(await hasSeries("sum(trackmesh_gaps_total) == 0"));
   assert(await hasSeries(`trackmesh_link_main_content_ratio{prefix=${JSON.stringify(clientFlags.at(-1))}}`));
 

@@ -17,6 +17,8 @@ use crate::links::LinkStatus;
 
 /// A request takes three round trips, so 2,000 relays at 250 ms take two turns of 750 ms.
 const MAX_CONCURRENT_REQUESTS: usize = 1024;
+/// A relay crawls on the thread that also runs its handshakes, which wait behind at most this many.
+const MAX_CONCURRENT_TARGET_REQUESTS: usize = 256;
 /// Bounds each request of a crawl that includes lost hosts, which may never answer.
 const TARGET_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -85,8 +87,10 @@ impl<'a, T: LinkEnd> Crawler<'a, T> {
     pub async fn discover_relays(client: &'a AdminClient, addresses: &[AdminAddress]) -> Self {
         let (relays, unreachable, known_addresses, listed_gateways) = Default::default();
         let descriptor_limit = trackmesh_service::raise_descriptor_limit().unwrap_or(0) as usize;
+        let max_count =
+            if T::IS_FOR_TARGETS { MAX_CONCURRENT_TARGET_REQUESTS } else { MAX_CONCURRENT_REQUESTS };
         // A relay keeps a quarter of its descriptors free of sessions.
-        let max_concurrent_requests = (descriptor_limit / 8).clamp(8, MAX_CONCURRENT_REQUESTS);
+        let max_concurrent_requests = (descriptor_limit / 8).clamp(8, max_count);
         let mut crawler =
             Self { client, max_concurrent_requests, relays, unreachable, known_addresses, listed_gateways };
         crawler.read_listed_relays(addresses).await;
