@@ -65,12 +65,16 @@ def write_list(text):
 
 async def serve_proxy(delay_s):
     """Forward port 9444 of each address to its port 9443, with `delay_s` in each direction and for TCP's handshake."""
+    tasks = set()
+
     async def forward_bytes(reader, writer):
         while data := await reader.read(1 << 20):
             asyncio.get_running_loop().call_later(delay_s, writer.write, data)
         asyncio.get_running_loop().call_later(delay_s, writer.close)
 
     async def serve_client(reader, writer):
+        # The event loop has only a weak reference.
+        tasks.add(asyncio.current_task())
         await asyncio.sleep(2 * delay_s)
         server_reader, server_writer = await asyncio.open_connection(writer.get_extra_info("sockname")[0], 9443)
         await asyncio.gather(forward_bytes(reader, server_writer), forward_bytes(server_reader, writer), return_exceptions=True)

@@ -118,6 +118,10 @@ Each entry has one decision: its problem, the options with their numbers, and th
 - [Revoking access](revocation.md)
 - [Reloading each file by itself](partial-reloads.md)
 - [The admin API and diagnosis](admin.md)
+- [A deny list at a URL](fleet-deny-lists.md)
+- [Hubs by DNS name](fleet-discovery.md)
+- [Drift, targets and the crawl](fleet-monitoring.md)
+- [Limiting a token's sessions](token-limits.md)
 
 ## Checks
 

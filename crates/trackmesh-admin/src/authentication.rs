@@ -33,4 +33,6 @@ pub(crate) fn parse_token(headers: &HeaderMap) -> Option<String> {
         Some(bearer) => Some(bearer.token().into()),
         None => headers.typed_get::<Authorization<Basic>>().map(|basic| basic.password().into()),
     }
+    // The service discovery of Prometheus 2.42 sends no scheme unless its `authorization` has a `type`.
+    .or_else(|| Some(headers.get(header::AUTHORIZATION)?.to_str().ok()?.into()))
 }

@@ -35,7 +35,7 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// 100 ms in which the workers close their connections.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(350);
 /// Bounds the wait for relays to answer the gateway's `CLOSE`, which is sent at once.
-const DEREGISTRATION_TIMEOUT: Duration = Duration::from_millis(100);
+const DEREGISTRATION_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// A gateway that is listening and connected to its relay.
 pub struct Gateway {
@@ -157,7 +157,9 @@ impl Gateway {
             () = wait_for_exit => {}
         }
         self.egress.shutdown().await;
-        drop(timeout(DEREGISTRATION_TIMEOUT, context.egress.wait_for_deregistration()).await);
+        if context.config.admin_advertise.is_some() {
+            drop(timeout(DEREGISTRATION_TIMEOUT, context.egress.wait_for_deregistration()).await);
+        }
         tracing::info!("stopped");
         result.map(drop)
     }
