@@ -11,7 +11,7 @@ A name with two hubs gave an edge one link, and the edge reported ready. Adding 
 | The first addresses of the answer | The resolver sorts them, so all edges take the same ones. |
 | Random, and keep what works | A new or restarted hub never gets edges. |
 | Ask the hubs for their load | It needs a message, and edges that start together all see the same load. |
-| **Rendezvous hashing of the edge's id and the address** | Chosen. It needs no state, and an added hub takes only its own share. The spread is binomial: 2,000 edges put 310 to 420 of their 4,000 links on each of 11 hubs. |
+| **Rendezvous hashing of the edge's id and the address** | Chosen. It needs no state, and an added hub takes only its own share. The spread is binomial: of the 4,000 links of 2,000 edges, each of 11 hubs gets within 16% of the mean. |
 
 `PeerSelection` has the rules and no I/O, and its tests run in virtual time. The simulator's meshes have fixed links, so the moves themselves are tested on real relays.
 
