@@ -350,12 +350,14 @@ impl FlushQueue {
             LINK_DELAY + (MAX_SUBSCRIBER_DELAY - LINK_DELAY).mul_f32(self.budget.get_load()),
         ]
         .map(|delay| delay.min(timers.get_max_flush_delay()));
+        // A crowded relay's threads share their cores, however few of its sessions each one serves.
+        let stretch_delay = |factor, write_interval: Duration| match self.is_crowded {
+            true => delay.mul_f32(factor),
+            false => delay.mul_f32(factor).min(write_interval * subscriber_count),
+        };
         // Writes would otherwise take all the time that handshakes and joins need.
-        let thread_delay =
-            delay.mul_f32(self.budget.get_stretch_factor()).min(WRITE_INTERVAL * subscriber_count);
-        let max_host_delay =
-            if self.is_crowded { Duration::MAX } else { LOADED_WRITE_INTERVAL * subscriber_count };
-        let host_delay = delay.mul_f32(self.budget.get_host_stretch_factor()).min(max_host_delay);
+        let thread_delay = stretch_delay(self.budget.get_stretch_factor(), WRITE_INTERVAL);
+        let host_delay = stretch_delay(self.budget.get_host_stretch_factor(), LOADED_WRITE_INTERVAL);
         // With the default interval, a subscriber's heartbeat is every third of its writes.
         let subscriber_interval = self.batch_interval * 4 / 3;
         [

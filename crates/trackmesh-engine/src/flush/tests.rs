@@ -158,3 +158,11 @@ fn saturated_thread_stretches_the_delay_only_of_thousands_of_subscribers() {
         assert!(totals.max_delay <= (max_delay_ms + 1) * MILLISECOND, "{totals:?}");
     }
 }
+
+#[test]
+fn starved_worker_of_a_crowded_relay_stretches_the_delay_of_its_share() {
+    let mut driver = Driver::new(1_250, false);
+    driver.add_samples(8, 1.0, 0.0);
+    let totals = driver.run(20, 100, FlushQueue::push);
+    assert!(totals.write_count <= 1_250 * 6 && totals.max_delay <= 201 * MILLISECOND, "{totals:?}");
+}
