@@ -13,17 +13,16 @@ use crate::statistics::Counter;
 use crate::store::{Track, TrackStore};
 use crate::{CloseCode, CloseReason, CpuLoad, Rate, Scope, SessionId, Timestamp};
 
-/// A smaller write takes as long as this many bytes of a large one.
-const MIN_WRITE_COST_BYTES: u64 = 8192;
-/// The share of the measured capacity that subscribers may take.
-const MAX_DEMAND_RATIO: f32 = 0.9;
-/// That share while the relay never sleeps. It then serves backlogs in large writes, which overstates what it can send on time.
-const MAX_SATURATED_DEMAND_RATIO: f32 = 0.75;
-const SATURATED_UTILIZATION: f32 = 0.95;
-/// Fixed costs dominate a sample below this utilization, so the capacity is at most twice its throughput.
-const MIN_SAMPLE_UTILIZATION: f32 = 0.5;
+/// A write takes as long as this many further bytes.
+const WRITE_COST_BYTES: u64 = 8192;
+/// The share of the measured capacity that subscribers may take. The rest is for their fewest writes, and for keyframes.
+const MAX_DEMAND_RATIO: f32 = 0.73;
+/// The share of that limit which applies while refused subscribers return, so that noise in the capacity admits none.
+const READMISSION_RATIO: f32 = 0.9;
+/// Fixed costs dominate a sample below this utilization, so the capacity is at most 2.5 times its throughput.
+const MIN_SAMPLE_UTILIZATION: f32 = 0.4;
 /// The weight of a sample in the capacity of a relay that was already busy. Other samples can only raise it.
-const SAMPLE_WEIGHT: f32 = 0.2;
+const SAMPLE_WEIGHT: f32 = 0.3;
 /// A relay is busy from this utilization. Only then does it refuse anyone.
 const BUSY_UTILIZATION: f32 = 0.7;
 /// The lowest limit of a relay that is not busy: 2 Gbit/s, which one core sends with time to spare.
@@ -32,6 +31,9 @@ const MIN_IDLE_LIMIT: u64 = 250_000_000;
 const MIN_BUSY_LIMIT: u64 = 125_000_000;
 /// How long a subscriber waits for the samples that show whether it fits.
 const MAX_WAIT: Duration = Duration::from_secs(1);
+/// How long it waits while each sample raises the capacity by more than [`MIN_CAPACITY_GROWTH`].
+const MAX_GROWTH_WAIT: Duration = Duration::from_secs(3);
+const MIN_CAPACITY_GROWTH: f32 = 1.02;
 /// A session's demand is its throughput in a period that has a keyframe, and that follows its join.
 const MEASUREMENT_DURATION: Duration = Duration::from_millis(1900);
 /// While the relay is busy, one measurement lowers a demand by at most this part.
@@ -73,10 +75,9 @@ pub(super) struct LoadAdmission {
     demand: u64,
     capacity: f32,
     is_busy: bool,
-    is_saturated: bool,
-    /// The end of the last sample, and the bytes and the least cost of the writes until then.
+    /// The end of the last sample, and the cost of all writes until then, in bytes.
     sampled_at: Timestamp,
-    totals: [u64; 2],
+    total_cost: u64,
     /// Until when a subscriber that does not fit is refused without a wait.
     refusing_until: Timestamp,
     last_retry_at: Timestamp,
@@ -188,11 +189,12 @@ impl LoadAdmission {
         let (now, statistics) = (context.now, &context.statistics);
         let byte_count = [Counter::PayloadBytesSent, Counter::HeaderBytesSent, Counter::ControlBytesSent]
             .map(|counter| statistics.get(counter));
-        let totals = [byte_count.iter().sum(), statistics.get(Counter::BatchesSent) * MIN_WRITE_COST_BYTES];
-        let old_totals = std::mem::replace(&mut self.totals, totals);
+        let total_cost =
+            byte_count.iter().sum::<u64>() + statistics.get(Counter::BatchesSent) * WRITE_COST_BYTES;
+        let (cost, old_capacity) =
+            (total_cost - std::mem::replace(&mut self.total_cost, total_cost), self.capacity);
         let duration = now.duration_since(std::mem::replace(&mut self.sampled_at, now));
-        let throughput = (totals[0] - old_totals[0]).max(totals[1] - old_totals[1]) as f32
-            / duration.as_secs_f32().max(1e-3);
+        let throughput = cost as f32 / duration.as_secs_f32().max(1e-3);
         let utilization = load.run_ratio + load.wait_ratio;
         let estimate = throughput / utilization.max(MIN_SAMPLE_UTILIZATION);
         self.capacity = match self.is_busy && utilization >= MIN_SAMPLE_UTILIZATION {
@@ -200,7 +202,8 @@ impl LoadAdmission {
             false => self.capacity.max(estimate),
         };
         self.is_busy = utilization >= BUSY_UTILIZATION;
-        self.is_saturated = utilization >= SATURATED_UTILIZATION;
+        let max_wait =
+            if self.capacity > old_capacity * MIN_CAPACITY_GROWTH { MAX_GROWTH_WAIT } else { MAX_WAIT };
 
         while let Some(&id) = self.waiting.front() {
             let session = &self.sessions[id.into()];
@@ -208,7 +211,7 @@ impl LoadAdmission {
             } else if self.has_capacity(context) {
                 self.admit_session(now, id.into());
                 context.urgent.push(id.into());
-            } else if (self.is_busy && now >= session.changed_at + MAX_WAIT)
+            } else if (self.is_busy && now >= session.changed_at + max_wait)
                 || self.exceeds_configured_limit(context)
             {
                 closes.push((id, self.build_refusal(context)));
@@ -221,7 +224,8 @@ impl LoadAdmission {
 
     fn get_limit(&self, context: &Context) -> u64 {
         let min_limit = if self.is_busy { MIN_BUSY_LIMIT } else { MIN_IDLE_LIMIT };
-        let ratio = if self.is_saturated { MAX_SATURATED_DEMAND_RATIO } else { MAX_DEMAND_RATIO };
+        let ratio = MAX_DEMAND_RATIO
+            * if context.now < self.last_retry_at.max(self.refusing_until) { READMISSION_RATIO } else { 1.0 };
         ((self.capacity * ratio) as u64).max(min_limit).min(context.limits.max_output_bytes_per_second as u64)
     }
 

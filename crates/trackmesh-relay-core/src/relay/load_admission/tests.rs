@@ -10,6 +10,8 @@ struct Model {
     context: Context,
     capacity: u64,
     noise: f32,
+    /// While it has the time, it makes a write for each this many bytes.
+    write_bytes: u64,
     session_count: u32,
     refusals: Vec<(SessionId, CloseReason)>,
 }
@@ -18,7 +20,8 @@ impl Model {
     fn new(capacity: u64, noise: f32) -> Self {
         let context = Context::new(Timestamp::ZERO, Timers::default(), Limits::default());
         let (admission, session_count, refusals) = Default::default();
-        let mut model = Self { admission, context, capacity, noise, session_count, refusals };
+        let mut model =
+            Self { admission, context, capacity, noise, write_bytes: u64::MAX, session_count, refusals };
         model.run_samples(4);
         model
     }
@@ -42,7 +45,9 @@ impl Model {
             let rate = self.admission.demand.min(self.capacity);
             self.context.now = self.context.now + SAMPLE_INTERVAL;
             self.context.statistics.add(Counter::PayloadBytesSent, rate / 4);
-            let run_ratio = rate as f32 / self.capacity as f32;
+            let write_rate = (rate / self.write_bytes).min((self.capacity - rate) / WRITE_COST_BYTES);
+            self.context.statistics.add(Counter::BatchesSent, write_rate / 4);
+            let run_ratio = (rate + write_rate * WRITE_COST_BYTES) as f32 / self.capacity as f32;
             let wait_ratio = (self.noise - run_ratio).max(0.0);
             let load = CpuLoad { sampled_at: self.context.now, run_ratio, wait_ratio, host_busy_ratio: 0.0 };
             self.admission.handle_cpu_load(&mut self.context, load, &mut self.refusals);
@@ -59,12 +64,37 @@ fn burst_fills_most_of_the_capacity_and_the_excess_is_refused() {
         model.add_subscribers(6_000, VIDEO_RATE, NEW);
         model.run_samples(6);
         let ratio = model.admission.demand as f64 / capacity as f64;
-        assert!((0.89..0.91).contains(&ratio), "{ratio} of {capacity}");
+        assert!((0.72..0.74).contains(&ratio), "{ratio} of {capacity}");
         assert_eq!(model.refusals.len() as u64, 6_000 - model.admission.demand / VIDEO_RATE);
         let delays = Vec::from_iter(model.refusals.iter().map(|(_, reason)| reason.retry_after.unwrap()));
         assert!(delays.iter().all(|delay| (MIN_RETRY_DELAY..=MAX_RETRY_DELAY).contains(delay)));
         assert!(delays.iter().filter(|delay| delay.as_secs() == 2).count() <= 200);
     }
+}
+
+#[test]
+fn writes_that_a_full_relay_would_merge_do_not_lower_its_limit() {
+    let mut model = Model { write_bytes: 12_000, ..Model::new(2_000_000_000, 0.0) };
+    for _ in 0..60 {
+        model.add_subscribers(100, VIDEO_RATE, NEW);
+        model.run_samples(1);
+    }
+    let ratio = model.admission.demand as f64 / 2e9;
+    assert!((0.72..0.74).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn slightly_higher_capacity_admits_none_of_the_refused() {
+    let mut model = Model::new(1_000_000_000, 0.0);
+    model.add_subscribers(6_000, VIDEO_RATE, NEW);
+    model.run_samples(6);
+    let demand = model.admission.demand;
+    model.capacity = 1_080_000_000;
+    for _ in 0..40 {
+        model.add_subscribers(25, VIDEO_RATE, NEW);
+        model.run_samples(1);
+    }
+    assert_eq!(model.admission.demand, demand);
 }
 
 #[test]
@@ -100,7 +130,7 @@ fn full_relay_admits_only_those_who_resume_without_a_fallback() {
 }
 
 #[test]
-fn saturated_relay_admits_three_quarters_of_its_capacity() {
+fn saturated_relay_admits_at_most_three_quarters_of_its_capacity() {
     let mut model = Model::new(1_000_000_000, 1.0);
     // They have resumed, and their backlog takes all the time.
     model.add_subscribers(2_000, VIDEO_RATE, State::New { is_resuming: true, has_fallback: false });
