@@ -8,7 +8,7 @@ use std::sync::Arc;
 use trackmesh_trace::{Micros, Prefixes, to_milliseconds};
 
 use super::coverage::CoveringEdit;
-use super::deliveries::DeliveryRecorder;
+use super::deliveries::DeliveryBuffer;
 use crate::checker::Oracle;
 use crate::oracle::{Interval, TrackRanges};
 use crate::violation::Shortfall;
@@ -32,7 +32,7 @@ pub(super) struct Context {
     pub prefix_gaps: Vec<(Micros, Range<usize>)>,
     /// The results that every frame changes. [`Self::take_report`] adds them to `report`, which is large.
     pub frame_count: u64,
-    pub deliveries: DeliveryRecorder,
+    pub deliveries: DeliveryBuffer,
     pub report: Box<PartialReport>,
 }
 

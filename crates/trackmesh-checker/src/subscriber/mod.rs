@@ -32,7 +32,7 @@ use crate::ViolationKind::*;
 use crate::checker::Oracle;
 use crate::{Checker, EndReason, Event, PartialReport};
 
-/// Checks one subscriber. Its memory follows the covered tracks, and a valid frame takes only the lock of its [`DeliveryRecorder`].
+/// Checks one subscriber. Its memory follows the covered tracks, and valid frames take only the lock of its [`DeliveryRecorder`].
 pub struct SubscriberChecker {
     oracle: Arc<Oracle>,
     context: Context,
@@ -54,7 +54,7 @@ impl SubscriberChecker {
             applied_edit_count: 0,
             prefix_gaps: Vec::new(),
             frame_count: 0,
-            deliveries: DeliveryRecorder::default(),
+            deliveries: Default::default(),
             report: Box::default(),
         };
         // Fills the lazy tables now, so that building them is not measured as black-screen time.
@@ -66,7 +66,7 @@ impl SubscriberChecker {
     }
 
     pub fn with_delivery_recorder(mut self, deliveries: DeliveryRecorder) -> Self {
-        self.context.deliveries = deliveries;
+        self.context.deliveries.recorder = deliveries;
         self
     }
 

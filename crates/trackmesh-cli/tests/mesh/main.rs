@@ -21,5 +21,6 @@ mod rewind;
 mod runtime;
 mod sources;
 mod standby;
+mod subscriber_group;
 mod usage;
 mod workspace;
