@@ -22,8 +22,8 @@ pub const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 /// How often a move that waits for the end of the demand is tried again.
 const DEMAND_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Moves away from a working upstream are spread over this many batches.
-const REBALANCE_BATCH_COUNT: u64 = 36;
-const REBALANCE_BATCH_INTERVAL: Duration = Duration::from_millis(25);
+const REBALANCE_BATCH_COUNT: u64 = 8;
+const REBALANCE_BATCH_INTERVAL: Duration = Duration::from_millis(125);
 /// Outlasts every stale path, which could form a loop once the feasible cost is forgotten (R3).
 /// `retention` applies if it is longer, because it exceeds the life of a stalled session (L4).
 pub const FORGET_DELAY: Duration = Duration::from_secs(60);
