@@ -76,6 +76,11 @@ impl WorkBudget {
         record_work(work, step_count);
     }
 
+    /// Leaves at most a third of the base budget. Steps on tables that exceed the CPU cache take three times their estimate.
+    pub fn limit_for_large_table(&mut self) {
+        self.remaining = self.remaining.min(BASE_BUDGET / 3);
+    }
+
     /// Leaves all further work for a later call.
     pub fn exhaust(&mut self) {
         self.remaining = 0;

@@ -88,6 +88,11 @@ impl HopTable {
         &self.lists[id.to_key()].list
     }
 
+    /// Iterates over the tags of every list.
+    pub fn iter_tags(&self) -> impl Iterator<Item = HopTag> {
+        self.lists.iter().flat_map(|(_, interned)| interned.list.tags.iter().copied())
+    }
+
     /// Returns a new reference to `list`, which the caller must release.
     pub fn intern(&mut self, list: HopList) -> HopListId {
         if let Some(&id) = self.ids.get(&list) {

@@ -114,7 +114,12 @@ impl Router {
     /// Compares the usable neighbours with each other, and this relay with them and the selected paths.
     fn take_snapshot(&self) -> Snapshot {
         let mut snapshot = Snapshot::new();
-        for origin in self.origins.list_indexes() {
+        // Hop lists are far fewer than origins.
+        let origins = match self.hop_table.iter_tags().any(|tag| tag.is_other_incarnation(self.tag)) {
+            true => self.origins.list_indexes(),
+            false => self.origins.iter_incarnations(&self.id).collect(),
+        };
+        for origin in origins {
             let (state, Some((_, path))) = (&self.origins[origin], self.get_selected_path(origin)) else {
                 continue;
             };

@@ -8,7 +8,7 @@ use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::OriginIndex;
 use super::selection::PathChange;
 use super::{Router, RoutingEvent};
-use crate::budget::{Work, WorkBudget};
+use crate::budget::WorkBudget;
 use crate::wire::{Reader, WireError};
 use crate::{CloseCode, CloseReason, OriginId, SessionId, Timestamp};
 
@@ -31,9 +31,8 @@ impl Router {
         let (mut reader, mut defined_hops, mut result) = (Reader::new(body), Vec::new(), Ok(()));
         while result.is_ok() && !reader.is_empty() {
             result = self.handle_entry(now, neighbour, &mut reader, &mut defined_hops);
-            budget.spend(Work::Change, 1);
+            self.charge_step(budget);
         }
-        budget.spend(Work::Read, std::mem::take(&mut self.neighbours.visit_count));
         defined_hops.into_iter().for_each(|hops| self.hop_table.release(hops.id));
         self.update_synced_neighbours();
         result

@@ -327,12 +327,6 @@ impl Router {
         self.origins.find(origin).is_some_and(|index| self.origins[index].is_in_grace_period())
     }
 
-    /// Lists the origins for which [`Self::is_in_grace_period`] holds.
-    pub fn list_origins_in_grace_period(&self) -> BTreeSet<OriginId> {
-        let origins = self.origins.list_indexes().into_iter().map(|index| &self.origins[index]);
-        origins.filter(|state| state.is_in_grace_period()).map(|state| state.id).collect()
-    }
-
     /// Returns 0 for an unknown origin.
     pub fn get_claims_version(&self, origin: OriginId) -> u64 {
         self.origins.find(origin).map_or(0, |origin| self.origins[origin].claims.get_version())

@@ -20,6 +20,7 @@ const _: () = assert!(MAX_FIXED_ENTRY_BYTES + MAX_CLAIM_BYTES <= MAX_MESSAGE_BYT
 
 /// The receiver applies a message at once, so this bounds its call.
 const MAX_MESSAGE_ORIGINS: usize = 64;
+const MAX_LARGE_TABLE_MESSAGE_ORIGINS: usize = 24;
 /// The default cost. A costlier link may be so long that a request would delay a new track.
 const MAX_SHORT_LINK_COST: u32 = 10;
 
@@ -45,6 +46,8 @@ impl Router {
         }
         self.encode_digest(now, neighbour, body);
         self.encode_filter(neighbour, body);
+        let max_origin_count =
+            if self.has_large_table() { MAX_LARGE_TABLE_MESSAGE_ORIGINS } else { MAX_MESSAGE_ORIGINS };
         let mut origin_count = 0;
         loop {
             if let Some(version) = self.neighbours[neighbour].pop_marker() {
@@ -62,7 +65,7 @@ impl Router {
                 0
             };
             let entry_start = body.len();
-            if origin_count == MAX_MESSAGE_ORIGINS
+            if origin_count == max_origin_count
                 || entry_start - start + MAX_FIXED_ENTRY_BYTES + claim_bytes > MAX_MESSAGE_BYTES
             {
                 break;

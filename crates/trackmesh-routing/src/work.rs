@@ -9,6 +9,9 @@ use super::{IDLE_QUEUE_CAPACITY, Router};
 use crate::budget::{Work, WorkBudget};
 use crate::{OriginId, Timestamp};
 
+/// The tables of a relay with more origins exceed the CPU cache.
+const MAX_SMALL_TABLE_ORIGINS: usize = 2_500;
+
 /// What a stale origin needs. Each includes the previous one.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Update {
@@ -48,6 +51,19 @@ impl StaleOrigins {
 }
 
 impl Router {
+    pub(super) fn has_large_table(&self) -> bool {
+        self.origins.len() > MAX_SMALL_TABLE_ORIGINS
+    }
+
+    /// Charges one step, and the paths that it has compared.
+    pub(super) fn charge_step(&mut self, budget: &mut WorkBudget) {
+        if self.has_large_table() {
+            budget.limit_for_large_table();
+        }
+        budget.spend(Work::Change, 1);
+        budget.spend(Work::Read, std::mem::take(&mut self.neighbours.visit_count));
+    }
+
     /// Returns whether some origin may still have to follow a change of a neighbour, or of this relay's transit.
     pub fn has_stale_origins(&self) -> bool {
         !(self.stale_origins.queue.is_empty() && self.stale_origins.closed_neighbours.is_empty())
@@ -85,8 +101,7 @@ impl Router {
         } else if !self.finish_hold_down(self.timeout_time) {
             return false;
         }
-        budget.spend(Work::Change, 1);
-        budget.spend(Work::Read, std::mem::take(&mut self.neighbours.visit_count));
+        self.charge_step(budget);
         true
     }
 

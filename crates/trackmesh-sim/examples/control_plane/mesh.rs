@@ -30,6 +30,8 @@ impl<'a> Mesh<'a> {
     pub fn new(trace: &'a Trace, seed: u64, tombstone_duration: Option<Duration>) -> Self {
         let mut world = World::new(seed);
         world.set_call_meter(crate::phase::measure_call);
+        // A real relay gives a late call a larger budget only while its calls take under 1 ms.
+        world.set_max_timer_delay(Duration::ZERO);
         world.enable_profiling();
         for relay in &trace.relays {
             let mut config = RelayConfig::new(relay.id.parse().expect("generated relay ids are valid"));

@@ -46,7 +46,8 @@ impl World {
         for iteration in 0.. {
             if self.get_process_mut(node).core.as_endpoint().poll_timeout() <= clock {
                 assert!(iteration < MAX_ITERATIONS, "`handle_timeout` does not advance `poll_timeout`");
-                self.call_endpoint(node, |endpoint| endpoint.handle_timeout(clock));
+                let max_delay = self.max_timer_delay;
+                self.call_endpoint(node, |endpoint| endpoint.handle_bounded_timeout(clock, max_delay));
             } else if iteration > 0 {
                 break;
             }

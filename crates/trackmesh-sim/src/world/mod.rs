@@ -81,6 +81,7 @@ pub struct World {
     is_verbose: bool,
     is_profiling: bool,
     call_meter: CallMeter,
+    max_timer_delay: Duration,
     duplicate_detector: Option<DuplicateDetector>,
     later_version_nodes: BTreeSet<NodeId>,
     worker_config: WorkerConfig,
@@ -107,6 +108,7 @@ impl World {
             is_verbose: false,
             is_profiling: false,
             call_meter: call_without_meter,
+            max_timer_delay: Duration::MAX,
             duplicate_detector: None,
             later_version_nodes: BTreeSet::new(),
             worker_config: WorkerConfig::from_environment(),
@@ -135,6 +137,12 @@ impl World {
     /// Starts to measure the wall-clock time of each node's driver, for [`Self::get_run_time`].
     pub fn enable_profiling(&mut self) {
         self.is_profiling = true;
+    }
+
+    /// Sets the `max_delay` of [`trackmesh_proto::Endpoint::handle_bounded_timeout`], which a real relay derives from
+    /// the duration of its last call.
+    pub fn set_max_timer_delay(&mut self, max_delay: Duration) {
+        self.max_timer_delay = max_delay;
     }
 
     /// Measures each call into a state machine with `meter`, for [`Self::take_max_call_work`].

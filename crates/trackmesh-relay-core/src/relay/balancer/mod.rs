@@ -124,7 +124,12 @@ impl Relay {
     pub fn balance_load(&mut self, node: &mut Node) {
         let now = node.now();
         let due_samples = self.forwarder.get_samples().iter_deadlines().filter(|entry| entry.0 <= now);
-        Vec::from_iter(due_samples).into_iter().for_each(|(_, slot)| self.finish_sample(node, slot));
+        for (_, slot) in Vec::from_iter(due_samples) {
+            self.finish_sample(node, slot);
+            if !node.context.budget.has_capacity() {
+                break;
+            }
+        }
         let mut migrations = std::mem::take(&mut self.balancer.migrations);
         migrations.retain(|_, migration| self.migrate_load(node, migration));
         self.balancer.migrations = migrations;

@@ -14,6 +14,19 @@ use crate::timer::Timer;
 use crate::wire::{Expiry, SessionMessage};
 use crate::{OriginId, Prefix, SessionId, Timestamp};
 
+/// The origins that one call examines for a new link, each with several cache misses.
+const HISTORY_SLICE_LENGTH: usize = 1024;
+
+/// The histories that a new link has yet to be sent.
+#[derive(Debug)]
+pub(super) struct HistoryScan {
+    /// The first that has not been examined.
+    next_origin: Option<OriginId>,
+    joins_partition: bool,
+    /// Those that need `EXPIRY`, the next last.
+    expired_origins: Vec<OriginId>,
+}
+
 /// Bounds the index at about 1 MB.
 const MAX_FORGOTTEN_CLAIMS: usize = 16_384;
 
@@ -135,33 +148,52 @@ impl Recalls {
         joins_partition: bool,
     ) {
         if router.is_edge() || !router.is_edge_session(session) {
-            let failing_origins = router.list_origins_in_grace_period();
-            let mut expired_origins = Vec::new();
-            for (origin, history) in &self.outages.histories {
-                if history.has_failure(context) || failing_origins.contains(origin) {
-                    self.send_history(context, router, session, *origin, joins_partition);
-                } else if joins_partition && history.find_expiry_time(context).is_some() {
-                    expired_origins.push(*origin);
-                }
-            }
-            expired_origins.reverse();
-            self.outages.unsent_expiries.extend(joins_partition.then_some((session, expired_origins)));
+            let mut scan =
+                HistoryScan { next_origin: Some(OriginId(0)), joins_partition, expired_origins: Vec::new() };
+            self.advance_history_scan(context, router, session, &mut scan);
+            self.outages.history_scans.insert(session, scan);
             self.send_expiries(context, router);
-            context.budget.spend(Work::Read, self.outages.histories.len());
+        }
+    }
+
+    /// Sends the failures among the next origins of `scan`, and lists those that need only `EXPIRY`.
+    fn advance_history_scan(
+        &self,
+        context: &mut Context,
+        router: &Router,
+        session: SessionId,
+        scan: &mut HistoryScan,
+    ) {
+        let Some(first_origin) = scan.next_origin else { return };
+        let mut histories = self.outages.histories.range(first_origin..);
+        for (origin, history) in histories.by_ref().take(HISTORY_SLICE_LENGTH) {
+            context.budget.spend(Work::Read, 1);
+            if history.has_failure(context) || router.is_in_grace_period(*origin) {
+                self.send_history(context, router, session, *origin, scan.joins_partition);
+            } else if scan.joins_partition && history.find_expiry_time(context).is_some() {
+                scan.expired_origins.push(*origin);
+            }
+        }
+        scan.expired_origins.reverse();
+        scan.next_origin = histories.next().map(|(origin, _)| *origin);
+        if scan.next_origin.is_some() {
+            context.budget.exhaust();
         }
     }
 
     /// Continues [`Self::send_histories`]. Every origin is older than `tombstone_duration` after a few minutes.
     pub fn send_expiries(&mut self, context: &mut Context, router: &Router) {
-        while let Some(mut entry) = self.outages.unsent_expiries.first_entry() {
-            let session = *entry.key();
-            if !context.budget.has_capacity() && !entry.get().is_empty() {
-                return context.schedule_work(Timer::Recall);
-            } else if let Some(origin) = entry.get_mut().pop() {
-                context.budget.spend(Work::Visit, 2);
-                self.send_history(context, router, session, origin, true);
-            } else {
-                entry.remove();
+        while let Some((session, mut scan)) = self.outages.history_scans.pop_first() {
+            while scan.next_origin.is_some() || !scan.expired_origins.is_empty() {
+                if !context.budget.has_capacity() {
+                    self.outages.history_scans.insert(session, scan);
+                    return context.schedule_work(Timer::Recall);
+                } else if let Some(origin) = scan.expired_origins.pop() {
+                    context.budget.spend(Work::Visit, 2);
+                    self.send_history(context, router, session, origin, true);
+                } else {
+                    self.advance_history_scan(context, router, session, &mut scan);
+                }
             }
         }
     }

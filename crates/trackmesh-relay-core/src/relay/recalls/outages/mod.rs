@@ -45,8 +45,8 @@ pub(super) struct Outages {
     /// By relay id: the last process that has been a neighbour.
     incarnations: BTreeMap<String, OriginId>,
     reports: BTreeMap<SessionId, Report>,
-    /// For each new link: the origins whose `EXPIRY` it has yet to get, last first.
-    unsent_expiries: BTreeMap<SessionId, Vec<OriginId>>,
+    /// One for each new link that has yet to get some history.
+    history_scans: BTreeMap<SessionId, edges::HistoryScan>,
     isolation_reported_at: Timestamp,
 }
 
@@ -70,7 +70,7 @@ impl Outages {
 
     pub fn remove_session(&mut self, session: SessionId) {
         self.reports.remove(&session);
-        self.unsent_expiries.remove(&session);
+        self.history_scans.remove(&session);
     }
 
     /// Returns whether every subscriber has had the gap for the loss of `origin`, or is about to.
