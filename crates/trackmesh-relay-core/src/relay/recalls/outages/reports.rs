@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::history::get_time;
 use super::{Gap, Outages, REPORT_DELAY, Recalls, Report, send_prefix_gap};
+use crate::budget::Work;
 use crate::context::Context;
 use crate::node::Node;
 use crate::relay::forwarder::Forwarder;
@@ -32,6 +33,7 @@ impl Outages {
         for session in
             node.sessions.iter().filter(|session| session.has_relay_peer() && Some(session.id) != sender)
         {
+            node.context.budget.spend(Work::Read, 4);
             if let Some(message) = self.filter_message(router, (session.id, origin), message) {
                 node.context.send_message(session.id.into(), message);
             }
