@@ -200,3 +200,19 @@ fn sparse_tracks_wait_for_a_late_upstream_until_their_routes_are_overdue() {
     world.run_for(millis(200));
     assert_eq!(count_cursors(world), SPARSE_ORIGIN_COUNT * SPARSE_TRACK_COUNT);
 }
+
+#[test]
+fn sparse_tracks_wait_for_the_listing_of_a_running_track() {
+    let world = &mut World::new(1);
+    let mesh = SparseMesh::start(world);
+    let (origin, link) = (world.add_relay("distant-origin"), LinkConfig::with_delay(millis(100)));
+    [mesh.primary, mesh.backup].iter().for_each(|hub| world.add_link(origin, *hub, link));
+    let publisher = world.add_publisher("distant-publisher", &[origin]);
+    let tracks = create_idle_tracks(world, publisher, "/cup", 1);
+    run_cameras(world, [publisher, mesh.recorder], &tracks, 200, 5);
+    world.crash_node(mesh.primary);
+    world.run_for(millis(190));
+    assert_at_most("moved routes", mesh.count_moved_routes(world), 500);
+    world.run_for(millis(710));
+    assert_eq!(mesh.count_moved_routes(world), SPARSE_ORIGIN_COUNT * SPARSE_TRACK_COUNT + 1);
+}

@@ -10,7 +10,7 @@ use crate::relay::forwarder::Forwarder;
 use crate::relay::forwarder::ForwarderEvent;
 use crate::relay::inbound_state::InboundState;
 use crate::relay::scans::Scan;
-use crate::relay::upstream::{MAX_MARKER_DELAY, UpstreamEvent};
+use crate::relay::upstream::{UpstreamBacklog, UpstreamEvent};
 use crate::requester::Requester;
 use crate::routing::Router;
 use crate::routing::Upstream;
@@ -92,12 +92,17 @@ impl Forwarder {
     /// Handles [`Timer::Pacer`].
     pub fn request_delayed_prefixes(&mut self, context: &mut Context, sessions: &SessionTable) {
         let (now, InboundState { demand, upstreams, fan_in, .. }) = (context.now, &mut self.inbound_state);
-        let is_late = |slot: Slot| {
-            let round_trip = sessions[slot].send_window.get_round_trip();
-            fan_in[slot].get_oldest_edit_time().is_some_and(|time| now > time + round_trip + MAX_MARKER_DELAY)
+        let get_backlog = |slot: Slot| {
+            let (sent_at, state) = (fan_in[slot].get_oldest_edit_time(), fan_in[slot].get_state());
+            UpstreamBacklog {
+                marker_delay: now
+                    .duration_since(sent_at.unwrap_or(now) + sessions[slot].send_window.get_round_trip()),
+                is_listing: sent_at.is_some() || state.get_synced().len() < state.get_interest().len(),
+            }
         };
-        while let Some((scope, prefix)) =
-            self.move_pacer.pop_due_prefix(context, |scope| upstreams.get_slot(scope).is_some_and(is_late))
+        while let Some((scope, prefix)) = self
+            .move_pacer
+            .pop_due_prefix(context, |scope| upstreams.get_slot(scope).map(get_backlog).unwrap_or_default())
         {
             upstreams.mark_changed(context, demand, scope, &prefix);
         }

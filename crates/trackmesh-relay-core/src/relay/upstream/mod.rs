@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-pub(super) use self::pacer::{MAX_MARKER_DELAY, MovePacer};
+pub(super) use self::pacer::{MovePacer, UpstreamBacklog};
 pub(super) use self::pauses::Pauses;
 pub(super) use self::previous::{CheckResult, PreviousUpstream};
 use self::session_interest::{Mode, SessionInterest};

@@ -23,7 +23,9 @@ const BURST_ROUTE_COUNT: u32 = 256;
 /// One expiry of the timer releases the routes of this time.
 const STEP_DURATION: Duration = Duration::from_millis(4);
 /// An upstream whose marker takes this much longer than the round trip gets no further sparse routes.
-pub(in crate::relay) const MAX_MARKER_DELAY: Duration = Duration::from_millis(10);
+const MAX_MARKER_DELAY: Duration = Duration::from_millis(10);
+/// For this long from the start of a period, sparse routes also wait until the upstream has listed all earlier prefixes.
+const RUNNING_TRACK_DURATION: Duration = Duration::from_millis(300);
 /// A prefix with more tracks moves at once, which bounds the work of [`MovePacer::delay_prefix`].
 const MAX_PREFIX_TRACK_COUNT: usize = 1024;
 /// The periods that may end within one retention. Upstreams that fail in turn thus starve no track (P1).
@@ -44,6 +46,15 @@ pub(in crate::relay) struct MovePacer {
     queue: VecDeque<(ScopedPrefix, u32)>,
     /// Whether each of those still waits. A released one leaves with its request.
     states: BTreeMap<ScopedPrefix, bool>,
+}
+
+/// How far an upstream is behind this relay's edits.
+#[derive(Default)]
+pub(in crate::relay) struct UpstreamBacklog {
+    /// The wait of the oldest edit for its marker, less the round trip.
+    pub marker_delay: Duration,
+    /// Whether a marker or `SYNCED` is outstanding.
+    pub is_listing: bool,
 }
 
 fn is_sparse(track: &Track, now: Timestamp) -> bool {
@@ -108,13 +119,18 @@ impl MovePacer {
         entries.filter_map(|(key, is_waiting)| std::mem::take(is_waiting).then(|| key.1.clone())).collect()
     }
 
-    /// Handles [`Timer::Pacer`], until it returns `None`. `is_late` tests a scope's upstream for [`MAX_MARKER_DELAY`].
+    /// Handles [`Timer::Pacer`], until it returns `None`.
     pub fn pop_due_prefix(
         &mut self,
         context: &mut Context,
-        is_late: impl Fn(Scope) -> bool,
+        get_backlog: impl Fn(Scope) -> UpstreamBacklog,
     ) -> Option<ScopedPrefix> {
         let (now, period) = (context.now, context.timers.get_pending_timeout());
+        let is_early = now + period < self.get_period_end() + RUNNING_TRACK_DURATION;
+        let is_late = |scope| {
+            let backlog = get_backlog(scope);
+            backlog.marker_delay > MAX_MARKER_DELAY || is_early && backlog.is_listing
+        };
         while let Some((key, route_count)) = self.queue.front() {
             if !context.budget.has_capacity() {
                 context.schedule_work(Timer::Pacer);
