@@ -83,6 +83,11 @@ impl<K, V> Default for ShardedMap<K, V> {
 }
 
 impl<K: Eq + Hash, V> ShardedMap<K, V> {
+    /// Reserves capacity for `count` further entries, which must be far fewer than a shard holds.
+    pub fn reserve(&mut self, count: usize) {
+        self.table.shards[0].reserve(count, |entry| self.hasher.hash_one(&entry.0));
+    }
+
     pub fn len(&self) -> usize {
         self.table.length
     }

@@ -11,6 +11,8 @@ use crate::wire::Resume;
 use crate::{Epoch, Path, Seq, Timestamp};
 
 const ENTRY_OVERHEAD_BYTES: usize = 80;
+/// Each listing of a failover empties the table, which would grow again in five steps.
+const INITIAL_CAPACITY: usize = 56;
 
 #[derive(Debug, Default)]
 pub(super) struct ResumeCursors {
@@ -35,6 +37,9 @@ impl ResumeCursors {
     pub fn insert(&mut self, context: &mut Context, resume: Resume, max_bytes: usize) {
         if self.byte_count >= max_bytes {
             self.clear();
+        }
+        if self.cursors.is_empty() {
+            self.cursors.reserve(INITIAL_CAPACITY);
         }
         let required_until = context.now + context.timers.get_pending_timeout() * resume.is_required.into();
         let (key, cursor) =

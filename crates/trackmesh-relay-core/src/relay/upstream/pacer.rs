@@ -16,8 +16,10 @@ use crate::{Prefix, Scope, Timestamp};
 
 /// A track is sparse if it has at most one record in this time.
 const MIN_SPARSE_INTERVAL: Duration = Duration::from_millis(250);
-/// Moves 10,000 routes within half of the default period. More routes get less time each.
-const ROUTE_INTERVAL: Duration = Duration::from_micros(75);
+/// More routes than fit in [`MAX_SPREAD_DURATION`] get less time each.
+const ROUTE_INTERVAL: Duration = Duration::from_micros(60);
+/// With [`RUNNING_TRACK_DURATION`], it is below the second after which a pending track is reported (D16).
+const MAX_SPREAD_DURATION: Duration = Duration::from_millis(600);
 /// This many sparse routes move without a delay.
 const BURST_ROUTE_COUNT: u32 = 256;
 /// One expiry of the timer releases the routes of this time.
@@ -141,7 +143,7 @@ impl MovePacer {
                 return None;
             }
             context.budget.spend(Work::Visit, 2);
-            let duration = ROUTE_INTERVAL.min(period / 2 / self.route_count) * *route_count;
+            let duration = ROUTE_INTERVAL.min(MAX_SPREAD_DURATION / self.route_count) * *route_count;
             let (key, _) = self.queue.pop_front()?;
             if self.states.get_mut(&key).is_some_and(std::mem::take) {
                 self.idle_at = (self.idle_at.max(now) + duration).min(self.get_period_end());
