@@ -35,6 +35,9 @@ const FAVOURED_OUTPUT_RATIO: u32 = 6;
 /// A section decodes the input that workers have left for this long, or for twice as long as their requests have taken.
 /// That input answers earlier requests.
 const MIN_INPUT_DURATION: Duration = Duration::from_millis(1);
+/// Sealing and writing, which need no lock, are a quarter to a half of a worker's time. It therefore fills a section with
+/// the writes that it has deferred for this many times as long (`journal/hub-throughput.md`).
+const DEFERRAL_PER_SECTION: u32 = 4;
 /// The timeout of a poll is rounded up to this.
 const POLL_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -61,6 +64,7 @@ struct SectionSchedule {
     /// The time in the failed requests since then.
     failed_wait: Duration,
     mean_wait: Duration,
+    mean_duration: Duration,
     /// Whether the last section has left input, work of the timers that could not run, or sessions to open.
     has_remaining_work: bool,
 }
@@ -116,7 +120,11 @@ impl ProtocolThread {
         }
         let now = read_clock();
         self.shared.has_core_backlog.store(self.pool.is_active() && self.has_backlog(), SeqCst);
-        let deadline = self.get_section_time(now).min(self.shard.get_move_time(&self.shared));
+        let section_time = self.get_section_time(now);
+        self.shared.set_deferral_start(
+            section_time.saturating_sub(self.schedule.mean_duration * DEFERRAL_PER_SECTION),
+        );
+        let deadline = section_time.min(self.shard.get_move_time(&self.shared));
         let core_timeout = deadline.duration_since(now);
         let is_urgent =
             self.has_backlog() && self.schedule.blocked_at.is_none() && core_timeout < POLL_RESOLUTION;
@@ -252,6 +260,7 @@ impl SectionSchedule {
         let wait = std::mem::take(&mut self.failed_wait) + start.duration_since(requested_at);
         self.mean_wait = (self.mean_wait * 7 + wait.min(MAX_SECTION_INTERVAL)) / 8;
         let duration = end.duration_since(start).min(MAX_SECTION_INTERVAL);
+        self.mean_duration = (self.mean_duration * 7 + duration) / 8;
         self.next_urgent_at =
             end + if favours_output { duration * FAVOURED_OUTPUT_RATIO } else { duration / 2 };
         let mut interval = (self.mean_wait * INTERVAL_PER_WAIT)

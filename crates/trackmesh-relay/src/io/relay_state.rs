@@ -47,6 +47,8 @@ pub(super) struct SharedState {
     has_long_sections: AtomicBool,
     /// Whether the protocol thread sleeps until a stalled worker releases the lock.
     pub awaits_release: AtomicBool,
+    /// From when busy workers leave their output unwritten until the next section, in microseconds.
+    deferral_start: AtomicU64,
     /// The core's `poll_timeout` at the end of the last section, in microseconds.
     core_deadline: AtomicU64,
     pub open_requests: OpenRequests,
@@ -115,6 +117,7 @@ impl SharedState {
             has_core_backlog,
             has_long_sections,
             awaits_release,
+            deferral_start: AtomicU64::new(u64::MAX),
             core_deadline,
             open_requests,
             protocol_core,
@@ -159,6 +162,18 @@ impl SharedState {
             true => CONTROL_STEP_TIMEOUT,
             false => RECORD_STEP_TIMEOUT,
         }
+    }
+
+    pub fn set_deferral_start(&self, time: Timestamp) {
+        // A store would take the cache line from every worker.
+        if self.deferral_start.load(Relaxed) != time.as_micros() {
+            self.deferral_start.store(time.as_micros(), Relaxed);
+        }
+    }
+
+    /// Returns whether a worker should keep its output, so that it has work during the next section.
+    pub fn should_defer_writes(&self, now: Timestamp) -> bool {
+        now.as_micros() >= self.deferral_start.load(Relaxed) && self.lock.is_available()
     }
 
     pub fn get_core_deadline(&self) -> Timestamp {

@@ -73,7 +73,7 @@ impl Worker {
         if !is_active {
             shared.handle_idle_worker();
         }
-        self.shard.write_output(if is_active && shared.lock.is_available() {
+        self.shard.write_output(if is_active && shared.should_defer_writes(start) {
             Deferral::Some
         } else {
             Deferral::None

@@ -19,7 +19,9 @@ const INPUT_BYTES_PER_ROUND: usize = 256 * 1024;
 const READS_PER_ROUND: usize = 128;
 /// This much of subscribers' input has about four edits, which take half as long as a full read of small records.
 const CLIENT_BYTES_PER_LINK_TURN: usize = 256;
-/// The output of this many calls takes about as long to write as an exclusive section lasts.
+/// The output of this many calls takes about as long to write as a hub's exclusive section lasts.
+const MAX_DEFERRED_CALL_COUNT: usize = 16;
+/// Bounds the output that the protocol thread builds in one turn of a late worker.
 const MAX_UNWRITTEN_CALL_COUNT: usize = 4;
 /// Each takes about 2 µs.
 const COMMANDS_PER_CALL: usize = 256;
@@ -103,7 +105,7 @@ impl Shard {
         }
         let start = read_clock();
         let kept_count = match deferral {
-            Deferral::Some if !self.output_queue.is_empty() => MAX_UNWRITTEN_CALL_COUNT,
+            Deferral::Some if !self.output_queue.is_empty() => MAX_DEFERRED_CALL_COUNT,
             Deferral::Some | Deferral::None => 0,
             Deferral::All => usize::MAX,
         };
