@@ -23,9 +23,6 @@ scrape_configs:
         refresh_interval: 20s
         tls_config: *relay_tls
         authorization: *admin_token
-    relabel_configs: &group_label
-      - source_labels: [__meta_trackmesh_group]
-        target_label: group
 
   - job_name: trackmesh-gateway
     scrape_interval: 5s
@@ -43,4 +40,3 @@ scrape_configs:
         refresh_interval: 20s
         tls_config: *relay_tls
         authorization: *admin_token
-    relabel_configs: *group_label

@@ -16,7 +16,10 @@ A list of the live mesh would drop a crashed relay, and with it the alert. So ne
 A lost target keeps its last labels, because other labels are another series. A relay that is not ready answers 503, on which Prometheus keeps its list.
 
 The service discovery of Prometheus 2.42 got 401 with the same `authorization` that its scrapes use: without a `type`, it sends the token with no scheme. The admin API now accepts that.
-Only a run with a real Prometheus showed it.
+Only a run with a real Prometheus showed it. Scraping 2,000 relays on their own 4 cores showed two more faults:
+
+- It had 2,221 series of `up`. A relay that one hub's crawl had missed lacked the `group` label there, and was a second target. The example configuration now makes no label from the group.
+- After a drain of 1,979 edges, `top` listed a few as down. A dial that was in progress had opened its session just after the edge had closed all others. A stopping relay now repeats that close.
 
 ## The crawl
 

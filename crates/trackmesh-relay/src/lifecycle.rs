@@ -86,10 +86,20 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
     }
     acceptor.abort();
     drop(diallers);
-    relay.driver.close_all_sessions(&CloseReason::new(CloseCode::Draining, "the relay is shutting down"));
-    let _ = timeout(LINGER_TIMEOUT, relay.open_connections.closed()).await;
+    let _ = timeout(LINGER_TIMEOUT, close_sessions(&relay)).await;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Returns once no connection is open. A handshake in progress may still open a session, whose peer would take an exit
+/// without `CLOSE` for a crash.
+async fn close_sessions(relay: &Relay) {
+    loop {
+        relay.driver.close_all_sessions(&CloseReason::new(CloseCode::Draining, "the relay is shutting down"));
+        if timeout(DRAIN_POLL_INTERVAL, relay.open_connections.closed()).await.is_ok() {
+            return;
+        }
+    }
 }
 
 /// Applies each polled deny list until a signal arrives. Cancel safe.

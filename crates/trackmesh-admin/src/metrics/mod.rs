@@ -93,7 +93,8 @@ impl Writer<'_> {
     pub fn write_configuration_metrics(&mut self, configuration: &ConfigurationStatus) -> fmt::Result {
         let ConfigurationStatus { digest, token_key_digest, deny_list, .. } = configuration;
         let labels = [
-            ("configuration", &**digest),
+            ("group", configuration.get_group()),
+            ("configuration", digest),
             ("token_keys", token_key_digest.as_deref().unwrap_or_default()),
             ("deny_list", &deny_list.digest),
         ];
