@@ -36,9 +36,11 @@ A process with neither a saved list nor a server exits with 1. Starting with an 
 
 | | 200 relays | 2,000 relays |
 |---|---|---|
-| Until the last relay has a change, three runs | 1.98, 1.99, 2.00 s | 2.27, 2.17, 2.60 s on 4 cores; 2.00 s each on 8 |
+| Until the last relay has a change, three to nine runs | 1.98 to 2.00 s | 2.03 to 2.86 s on 4 cores; 2.00 s on 8 |
 | nginx | 100 requests/s, 1.5% of a core, 7 MiB | 1,029 requests/s, 9.1%, 33 MiB |
 | An idle edge with polling, the system's CAs and a DNS name | 1.52 MiB, 0.124% of a core | 1.52 MiB, 0.127% |
 | The same with neither | 1.18 MiB, 0.103% | |
+
+On 6 relays, lists of 10,000, 100,000 and 750,000 token ids took 2.9, 14 and 69 MiB in each, and a change at most 1.8, 1.8 and 2.7 s.
 
 Of 24 variants of a list, such as CRLF and a byte order mark, 17 gave the same digest. The other 7 removed nothing, and were reported with their line or their missing entries.

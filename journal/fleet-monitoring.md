@@ -19,19 +19,19 @@ The service discovery of Prometheus 2.42 got 401 with the same `authorization` t
 Only a run with a real Prometheus showed it. Scraping 2,000 relays on their own 4 cores showed two more faults:
 
 - It had 2,221 series of `up`. A relay that one hub's crawl had missed lacked the `group` label there, and was a second target. The example configuration now makes no label from the group.
-- After a drain of 1,979 edges, `top` listed a few as down. A dial that was in progress had opened its session just after the edge had closed all others. A stopping relay now repeats that close.
+- After a drain of 1,979 edges, `top` listed a few as down. A dial that was in progress had opened its session just after the edge had closed all others. A stopping relay now repeats that close, and the next run listed only the killed edge. No test forces this race.
 
 ## The crawl
 
 It read each level of the mesh in turn, with two connections for each relay and 64 at once, and `verify` also read every client's session. 407 relays across regions took 4.2 s.
 It now asks each relay once, as soon as a neighbour names it, with up to 1,024 at once.
 
-`e2e/measure_fleet.py`, three runs each, with HTTPS and tokens. The relays share the command's cores, and at 2,000 use 2.4 of them while idle.
+`e2e/measure_fleet.py`, three runs each and nine for 2,000 on 4 cores, with HTTPS and tokens. The relays share the command's cores, and at 2,000 use 2.4 of them while idle.
 
 | Relays | `top` | `verify` | `/v1/targets` |
 |---|---|---|---|
 | 200 on 4 cores | 0.11 to 0.14 s | 0.12 to 0.15 s | 0.15 to 0.20 s |
-| 2,000 on 4 cores | 3.35 to 3.74 s | 3.21 to 3.23 s | 2.34 to 3.09 s |
+| 2,000 on 4 cores | 2.59 to 3.74 s | 1.86 to 3.94 s | 2.09 to 4.00 s |
 | 2,000 on 8 cores, each behind a 250 ms round trip | 3.67 to 3.97 s | 3.84 to 4.14 s | |
 
 One relay whose admin API accepts and never answers still costs either command its 10 s timeout.
