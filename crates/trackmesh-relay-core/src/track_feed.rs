@@ -7,7 +7,7 @@ use crate::Scope;
 use crate::cache::prefetch_for_write;
 use crate::interest::Availability;
 use crate::responder::NewRecords;
-use crate::store::TrackId;
+use crate::store::{Track, TrackId};
 
 /// A larger capacity is freed when the feed is trimmed.
 const RETAINED_ENTRY_COUNT: usize = 16 * 1024;
@@ -18,7 +18,16 @@ pub(crate) enum TrackChange {
     /// It is that of the time of the change, because a stall that has since ended must still be announced (S2).
     Availability(Scope, Availability),
     /// The cursors that wait for a missing record must look for it again (D5).
-    Supply,
+    Supply {
+        /// Whether the track then lacked announced records. Those must not overtake a route change that precedes them.
+        has_missing_records: bool,
+    },
+}
+
+impl TrackChange {
+    pub fn build_supply(track: &Track) -> Self {
+        Self::Supply { has_missing_records: track.known_end != track.head_seq }
+    }
 }
 
 /// The number of entries that precede a reader's next one, since the feed was created.

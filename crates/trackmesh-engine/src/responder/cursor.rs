@@ -252,9 +252,13 @@ impl Responder {
     /// Queues a cursor that waits for a missing record of `track`, so that it looks for it again (D5).
     pub fn wake_cursor(&mut self, context: &mut Context, track: &Track, entry: EntryId) {
         let flags = &self.scheduler.flags;
-        if flags.is_steady(entry) && !flags.is_queued(entry) && track.known_end == track.head_seq {
-            return;
+        if !flags.is_steady(entry) || flags.is_queued(entry) || track.known_end != track.head_seq {
+            self.queue_lagging_cursor(context, track, entry);
         }
+    }
+
+    /// Queues a cursor that has yet to send announced records of `track`, even if it is steady.
+    pub fn queue_lagging_cursor(&mut self, context: &mut Context, track: &Track, entry: EntryId) {
         let cursor = &self.cursors[entry];
         if cursor.needs_records_below(track.known_end) {
             self.enqueue_cursor(context, entry, cursor.get_send_class(true));

@@ -151,7 +151,12 @@ impl FanOutShard {
             }
             Timer::Move => self.advance_index_copies(context),
             Timer::RouteWindow(slot) => self.wake_route_changes(context, slot),
-            Timer::Pause(_, id) => self.apply_change(context, &inbound_state.store, id, &TrackChange::Supply),
+            Timer::Pause(_, id) => self.apply_change(
+                context,
+                &inbound_state.store,
+                id,
+                &TrackChange::Supply { has_missing_records: false },
+            ),
             _ => unreachable!("{timer:?} is not a responder's timer"),
         }
     }

@@ -271,7 +271,9 @@ impl FanOutShard {
                     .get(id)
                     .inspect(|track| self.schedule_route_changes(context, id, track, scope, availability));
             }
-            TrackChange::Supply => _ = store.get(id).inspect(|track| self.wake_cursors(context, id, track)),
+            &TrackChange::Supply { has_missing_records } => {
+                store.get(id).inspect(|track| self.wake_cursors(context, id, track, has_missing_records));
+            }
         }
     }
 
@@ -315,9 +317,11 @@ impl FanOutShard {
     }
 
     /// Queues the cursors that wait for a missing record, so that they look for it again (D5).
-    fn wake_cursors(&mut self, context: &mut Context, id: TrackId, track: &Track) {
+    fn wake_cursors(&mut self, context: &mut Context, id: TrackId, track: &Track, had_missing_records: bool) {
+        let wake_cursor =
+            if had_missing_records { Responder::queue_lagging_cursor } else { Responder::wake_cursor };
         for (slot, entry) in iter_open(self.readers.get_active(id), &self.is_open) {
-            self.sessions[slot].responder.wake_cursor(context, track, entry);
+            wake_cursor(&mut self.sessions[slot].responder, context, track, entry);
         }
     }
 }

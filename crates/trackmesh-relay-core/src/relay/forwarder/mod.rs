@@ -293,7 +293,7 @@ impl Forwarder {
             }
             self.publish_change(context, id, TrackChange::Availability(Scope::ANY.with_class(class), best));
         }
-        self.publish_change(context, id, TrackChange::Supply);
+        self.publish_change(context, id, TrackChange::build_supply(&self.inbound_state.store[id]));
         if origins.len() > 1 {
             self.pauses.skip_cached_records(context, &self.inbound_state, id);
         }

@@ -314,7 +314,8 @@ impl Forwarder {
                     }
                 }
                 RequesterEvent::RepairProgressed(track) => {
-                    self.publish_change(context, track, TrackChange::Supply)
+                    let change = TrackChange::build_supply(&store[track]);
+                    self.publish_change(context, track, change)
                 }
             }
         }
