@@ -6,7 +6,7 @@
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -38,6 +38,10 @@ const MIN_INPUT_DURATION: Duration = Duration::from_millis(1);
 /// Sealing and writing, which need no lock, are a quarter to a half of a worker's time. It therefore fills a section with
 /// the writes that it has deferred for this many times as long (`journal/hub-throughput.md`).
 const DEFERRAL_PER_SECTION: u32 = 4;
+/// The core is busy while its input and timers take this long in the mean section. One long section must not be enough,
+/// because the sweep and a preemption also cause those.
+const MIN_BUSY_DURATION: Duration = Duration::from_micros(750);
+const MAX_SAMPLED_DURATION: Duration = Duration::from_micros(1_500);
 /// The timeout of a poll is rounded up to this.
 const POLL_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -65,6 +69,8 @@ struct SectionSchedule {
     failed_wait: Duration,
     mean_wait: Duration,
     mean_duration: Duration,
+    /// That of the part which follows the commit and the workers' requests.
+    mean_control_duration: Duration,
     /// Whether the last section has left input, work of the timers that could not run, or sessions to open.
     has_remaining_work: bool,
 }
@@ -202,8 +208,9 @@ impl ProtocolThread {
         };
         shared.has_core_work.store(false, SeqCst);
         shared.has_paused_input.store(false, SeqCst);
+        let mut request_duration = Duration::ZERO;
         let (favours_output, has_remaining_work) = shared.run_section(state, |state, now| {
-            let request_duration = read_clock().duration_since(now);
+            request_duration = read_clock().duration_since(now);
             cpu.report(&mut state.core, now);
             state.writable_sessions.drain(..).for_each(|id| self.shard.mark_writable(id));
             shared.open_requests.open_sessions(now, state, || self.pool.select_shard());
@@ -223,7 +230,11 @@ impl ProtocolThread {
             true => self.schedule.handle_section(now, start..end, &self.pool, favours_output),
             false => self.schedule = SectionSchedule { last_ended_at: end, ..SectionSchedule::default() },
         }
-        self.schedule.has_remaining_work = has_remaining_work;
+        let (schedule, duration) = (&mut self.schedule, end.duration_since(start + request_duration));
+        schedule.has_remaining_work = has_remaining_work;
+        schedule.mean_control_duration =
+            (schedule.mean_control_duration * 3 + duration.min(MAX_SAMPLED_DURATION)) / 4;
+        shared.is_core_busy.store(schedule.mean_control_duration > MIN_BUSY_DURATION, Relaxed);
         self.shard.write_output(Deferral::None);
     }
 }

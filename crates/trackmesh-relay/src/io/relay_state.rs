@@ -23,8 +23,6 @@ use super::{ClosedSession, EstablishedSession, OpenSession};
 
 /// Covers a request and most sections.
 const MAX_SPIN_DURATION: Duration = Duration::from_micros(1_500);
-/// After a longer section, the wake-ups of the workers cost less than their spinning.
-const MAX_SHORT_SECTION_DURATION: Duration = Duration::from_micros(1_200);
 /// A thread that shares its core would spend its share on spinning.
 const MIN_SPIN_DURATION: Duration = Duration::from_micros(50);
 /// Exceeds most steps that send records.
@@ -43,8 +41,8 @@ pub(super) struct SharedState {
     pub has_paused_input: AtomicBool,
     /// Whether the core has work for another section, which starts once no worker is active.
     pub has_core_backlog: AtomicBool,
-    /// Whether the last section has outlasted [`MAX_SHORT_SECTION_DURATION`].
-    has_long_sections: AtomicBool,
+    /// Whether recent sections have been long for their input and timers, as in a failover or a storm of cold joins.
+    pub is_core_busy: AtomicBool,
     /// Whether the protocol thread sleeps until a stalled worker releases the lock.
     pub awaits_release: AtomicBool,
     /// From when busy workers leave their output unwritten until the next section, in microseconds.
@@ -107,7 +105,7 @@ impl SharedState {
             RelayState { core, shards, workers, writable_sessions, move_count, sessions, id_conflicts };
         let (section_duration, has_core_work, has_paused_input, core_deadline, open_requests, protocol_core) =
             Default::default();
-        let (has_core_backlog, has_long_sections, awaits_release) = Default::default();
+        let (has_core_backlog, is_core_busy, awaits_release) = Default::default();
         let (lock, protocol_notifier) = (RelayLock::new(state), core_shard.notifier.clone());
         Self {
             lock,
@@ -115,7 +113,7 @@ impl SharedState {
             has_core_work,
             has_paused_input,
             has_core_backlog,
-            has_long_sections,
+            is_core_busy,
             awaits_release,
             deferral_start: AtomicU64::new(u64::MAX),
             core_deadline,
@@ -148,9 +146,9 @@ impl SharedState {
         }
     }
 
-    /// Returns how long a worker waits for a section to end before it sleeps.
+    /// Returns how long a worker waits for a section to end before it sleeps. A wake-up costs less than a long section.
     pub fn get_spin_duration(&self, cpu: CpuSample) -> Duration {
-        match cpu.is_contended() || self.has_long_sections.load(Relaxed) {
+        match cpu.is_contended() || self.is_core_busy.load(Relaxed) {
             true => MIN_SPIN_DURATION,
             false => MAX_SPIN_DURATION,
         }
@@ -158,7 +156,7 @@ impl SharedState {
 
     /// Returns how long a step of a worker may take before its thread counts as preempted, so that no section waits for it.
     pub fn get_step_timeout(&self) -> Duration {
-        match self.has_core_backlog.load(Relaxed) || self.has_long_sections.load(Relaxed) {
+        match self.is_core_busy.load(Relaxed) {
             true => CONTROL_STEP_TIMEOUT,
             false => RECORD_STEP_TIMEOUT,
         }
@@ -200,9 +198,7 @@ impl SharedState {
         state.collect_core_events(read_clock());
         let notifiers = state.detach_workers();
         if state.has_worker_sessions() {
-            let duration = read_clock().duration_since(start);
-            self.section_duration.add(duration);
-            self.has_long_sections.store(duration > MAX_SHORT_SECTION_DURATION, Relaxed);
+            self.section_duration.add(read_clock().duration_since(start));
         }
         let has_core_work =
             self.replace_core_deadline(state.core.poll_timeout()) || !state.writable_sessions.is_empty();
