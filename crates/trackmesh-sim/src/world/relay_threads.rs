@@ -59,7 +59,8 @@ struct CallMeasurement {
 impl CallMeasurement {
     fn measure_call<T>(&mut self, call: impl FnOnce() -> T) -> T {
         let (mut call, mut result) = (Some(call), None);
-        self.max_work = self.max_work.max((self.meter)(&mut || result = call.take().map(|call| call())));
+        let work = (self.meter)(&mut || result = call.take().map(|call| call()));
+        self.max_work = self.max_work.max(work);
         result.expect("the meter makes the call")
     }
 }

@@ -108,6 +108,7 @@ fn measure_longest_silence(simulation: &Simulation) -> Duration {
 #[test]
 fn hub_crash_loop_loses_no_track_at_an_edge_that_is_short_of_cpu() {
     run_cases([70.0], |simulation, &cost_factor| {
+        simulation.world.pin_sessions();
         let Mesh { relays: [hub, ..], subscriber, .. } =
             start_mesh(simulation, &["/league"], [1.0, 1.0, cost_factor], 0)?;
         simulation.observations.clear();

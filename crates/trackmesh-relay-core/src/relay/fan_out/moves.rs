@@ -81,8 +81,10 @@ impl FanOut {
         let Some(mut progress) = self.resume_move(context, slot, worker) else { return false };
         let unapplied_count = self.get_worker_shard(worker).index_copies[&slot].unapplied_changes.len();
         let source = self.get_shard_mut(slot);
-        let mut changes = source.sessions[slot].index_changes.replace(Vec::new()).unwrap_or_default();
-        changes.retain(|change| progress.has_listed(change));
+        let changes = source.sessions[slot].index_changes.replace(Vec::new()).unwrap_or_default();
+        let (mut changes, unlisted_changes): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|change| progress.has_listed(change));
+        context.free_in_slices(unlisted_changes.into_iter());
         if unapplied_count < LISTED_ENTRY_COUNT {
             source.list_index_entries(slot, &mut progress, &mut changes);
         }
@@ -164,9 +166,10 @@ impl FanOut {
     /// Ends the move of the session in `slot`, if it has one.
     pub fn cancel_move(&mut self, context: &mut Context, slot: Slot) {
         let Some(MoveProgress { target, .. }) = self.moves.remove(&slot) else { return };
-        self.get_shard_mut(slot).sessions[slot].index_changes = None;
+        let changes = self.get_shard_mut(slot).sessions[slot].index_changes.take().unwrap_or_default();
         let copy = self.get_worker_shard(target).index_copies.get_mut(&slot).expect("the move has started");
-        (copy.unapplied_changes, copy.is_stale) = (VecDeque::new(), true);
+        context.free_in_slices(changes.into_iter().chain(std::mem::take(&mut copy.unapplied_changes)));
+        copy.is_stale = true;
         context.schedule_work(Timer::Move);
     }
 

@@ -83,7 +83,9 @@ impl ReaderIndex {
 
     /// Removes all cursors, and frees the lists of the tracks.
     pub fn clear(&mut self, context: &mut Context) {
-        context.free_in_slices(std::mem::take(&mut self.by_track).pages.into_iter());
+        context.free_in_slices(
+            std::mem::take(&mut self.by_track).pages.into_iter().flatten().flat_map(|page| *page),
+        );
         self.positions.fill(Vec::new());
         self.cursor_count = 0;
     }

@@ -97,7 +97,7 @@ impl RelayCore {
         let (node, worker_node) = (&mut self.0.node, &mut worker.engine.as_mut().expect(IS_NOT_RUNNING).node);
         let shard = worker.shard.insert(self.0.role.forwarder.get_fan_out_mut().detach_worker(worker.id));
         if shard.has_index_work() {
-            worker_node.context.schedule_work(Timer::Move);
+            worker_node.context.timer_table.set_if_earlier(Timer::Move, node.now());
         }
         worker.commands.append(&mut node.mailbox.commands[worker.id.index()]);
         node.sessions.swap_worker_sessions(worker.id, &mut worker_node.sessions);
