@@ -81,6 +81,11 @@ impl WorkBudget {
         self.remaining = self.remaining.min(BASE_BUDGET / 3);
     }
 
+    /// Spends what `other` has spent since it was the default budget.
+    pub fn subtract_spent_work(&mut self, other: &Self) {
+        self.remaining = self.remaining.saturating_sub(BASE_BUDGET.saturating_sub(other.remaining));
+    }
+
     /// Leaves all further work for a later call.
     pub fn exhaust(&mut self) {
         self.remaining = 0;

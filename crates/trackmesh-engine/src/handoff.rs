@@ -1,5 +1,7 @@
 //! What the core of a relay and its workers leave for each other (`journal/worker-responders.md`).
 
+use std::time::Duration;
+
 use crate::session::DeferredInput;
 use crate::slot::{Slot, SlotQueue};
 use crate::timer::Timer;
@@ -23,6 +25,8 @@ pub enum WorkerCommand {
     AddSession(Slot),
     /// The session has closed, or moved away.
     RemoveSession(Slot),
+    /// The core has handled an edit of the session, which has this `max_lag`.
+    FollowEdit(Slot, Duration),
     /// The session has output that is due.
     Wake(Slot),
     /// The liveness check of the session is due at this time.
@@ -86,6 +90,8 @@ pub struct SessionHandoff {
     /// Whether that may include `GRANT` or `ROUTING`, which a route change must not overtake.
     pub blocks_route_changes: bool,
     pub input_owner: InputOwner,
+    /// Among the session's edits, for the flush queue of each thread that it moves to.
+    pub shortest_max_lag: Option<Duration>,
     /// It precedes the session's partial input and backlog.
     pub deferred_input: Option<Box<DeferredInput>>,
 }

@@ -1,12 +1,20 @@
 //! Passing a session's input, output and timers between the core of a relay and the worker that serves it.
 
+use std::time::Duration;
+
 use super::{Engine, Role};
 use crate::batch::Batch;
+use crate::budget::{SLICE_LENGTH, WorkBudget};
 use crate::handoff::{InputOwner, WorkerCommand, WorkerId, WorkerRequest};
 use crate::limits::MAX_BATCH_BYTES;
 use crate::node::Node;
 use crate::slot::Slot;
 use crate::timer::Timer;
+
+/// One section stages output until it has reached either limit, or spent a work budget. The other sessions wait for the next, and their changes
+/// coalesce meanwhile, as they do in the output queue of one thread.
+const MAX_STAGED_SESSIONS: usize = SLICE_LENGTH / 2;
+const MAX_STAGED_BYTES: usize = SLICE_LENGTH * 64;
 
 /// The core's side.
 impl<R: Role> Engine<R> {
@@ -23,6 +31,17 @@ impl<R: Role> Engine<R> {
         session.detector.discount_local_stall(context.now, recent_pauses);
         context.urgent.push(slot);
         self.schedule_check(slot, self.node.now());
+        if let Some(max_lag) = self.node.sessions[slot].handoff.shortest_max_lag {
+            self.report_edit(slot, max_lag);
+        }
+    }
+
+    /// Passes an edit to the flush queue of the thread that serves the session in `slot`.
+    #[inline]
+    pub(super) fn report_edit(&mut self, slot: Slot, max_lag: Duration) {
+        if !self.notify_worker(slot, WorkerCommand::FollowEdit(slot, max_lag)) {
+            self.node.context.deferred.handle_edit(slot, max_lag);
+        }
     }
 
     /// Returns whether a worker serves the session in `slot`, and so gets `command`.
@@ -37,19 +56,38 @@ impl<R: Role> Engine<R> {
     pub fn wake_worker_sessions(&mut self) {
         let event_count = self.node.events.len();
         self.collect_worker_sessions();
+        let (mut staged_count, mut staged_bytes, mut postponed_slots) = (0, 0, Vec::new());
+        let mut budget = WorkBudget::default();
         while let Some(slot) = self.node.mailbox.urgent_slots.pop() {
             let Some(session) = self.node.sessions.get(slot) else { continue };
             if self.node.sessions.find_worker(slot).is_none() {
                 continue;
             }
             if self.role.may_have_core_output(session) || self.has_core_output(slot) {
+                if staged_count >= MAX_STAGED_SESSIONS
+                    || staged_bytes >= MAX_STAGED_BYTES
+                    || !budget.has_capacity()
+                {
+                    self.node.sessions[slot].handoff.blocks_route_changes = true;
+                    postponed_slots.push(slot);
+                    continue;
+                }
+                let old_length = session.handoff.staged_output.len();
                 self.stage_output(slot);
+                budget.subtract_spent_work(&self.node.context.budget);
+                let length =
+                    self.node.sessions.get(slot).map_or(0, |session| session.handoff.staged_output.len());
+                (staged_count, staged_bytes) =
+                    (staged_count + 1, staged_bytes + length.saturating_sub(old_length));
             }
             self.notify_worker(slot, WorkerCommand::Wake(slot));
             self.collect_worker_sessions();
         }
+        postponed_slots.iter().for_each(|slot| self.node.mailbox.urgent_slots.push(*slot));
         // The driver has already polled the core.
-        if !self.node.context.urgent.is_empty() || self.node.events.len() > event_count {
+        if !(self.node.context.urgent.is_empty() && postponed_slots.is_empty())
+            || self.node.events.len() > event_count
+        {
             self.node.context.schedule_work(Timer::Flush);
         }
     }
@@ -126,6 +164,9 @@ impl<R: Role> Engine<R> {
             WorkerCommand::RemoveSession(slot) => {
                 context.discard_messages(slot);
                 context.deferred.remove(slot);
+            }
+            WorkerCommand::FollowEdit(slot, max_lag) => {
+                self.node.sessions.get(slot).inspect(|_| context.deferred.handle_edit(slot, max_lag));
             }
             WorkerCommand::Wake(slot) => context.urgent.push(slot),
             WorkerCommand::ScheduleCheck(slot, time) => self.insert_check(slot, time),

@@ -329,14 +329,15 @@ impl<R: Role> Engine<R> {
                     }
                     TrackMessage::Edit { edit, .. } => {
                         let max_lag = session.get_peer().max_lag.unwrap_or(Duration::MAX);
-                        self.node
-                            .context
-                            .deferred
-                            .handle_edit(slot, max_lag.min(edit.scope.get_class().get_max_lag()))
+                        let max_lag = max_lag.min(edit.scope.get_class().get_max_lag());
+                        let max_lag = max_lag.min(session.handoff.shortest_max_lag.unwrap_or(max_lag));
+                        session.handoff.shortest_max_lag = Some(max_lag);
+                        self.report_edit(slot, max_lag);
                     }
                     _ => {}
                 }
                 if !R::IS_CLIENT {
+                    let session = &self.node.sessions[slot];
                     let served_spans =
                         self.role.get_responder_mut(slot).map(|responder| &mut responder.join_spans);
                     self.node.context.joins.handle_input(now, session, &message, served_spans);
