@@ -164,3 +164,40 @@ impl Worker {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::{TcpListener, TcpStream};
+
+    use trackmesh_proto::{RelayConfig, RelayCore, SessionOptions};
+    use trackmesh_transport::Connection;
+
+    use super::*;
+
+    #[test]
+    fn worker_sleeps_during_a_section_and_another_thread_takes_its_turn() {
+        let (listener, poller) = (TcpListener::bind("127.0.0.1:0").unwrap(), Poller::new().unwrap());
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let (mut peer, _) = listener.accept().unwrap();
+        peer.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        let core = RelayCore::new(read_clock(), RelayConfig::new("r0".parse().unwrap()), 1);
+        let [core_shard, shard] = [0, 1].map(|index| Shard::new(index, &poller).unwrap());
+        let shared = SharedState::new(core, &core_shard.handle, tokio::sync::mpsc::channel(1).0);
+        let mut worker = Worker::new(shard);
+        let _session = shared.run_section(shared.lock.lock_exclusive(), |state, now| {
+            state.add_worker(now, worker.shard.handle.clone());
+            let options = SessionOptions { is_dialler: true, ..SessionOptions::default() };
+            state.open_session(now, (Connection::new(socket, None), &[]), options, 1)
+        });
+
+        let section = shared.lock.lock_exclusive();
+        assert_eq!(worker.run_step(read_clock(), &shared), Duration::MAX);
+        drop(section);
+        assert!(worker.shard.handle.has_work.load(SeqCst));
+        worker.take_turn(&shared, false);
+
+        assert!(peer.read(&mut [0; 256]).unwrap() > 0, "the peer gets `HELLO`");
+    }
+}
