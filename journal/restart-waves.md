@@ -1,55 +1,96 @@
 # What a join waits for in restart waves
 
-T18 has no violation, but its black-screen p99 is 115 to 344 ms against a target of 100. The slowest joins have their marker in 2 ms, and then wait 300 to 550 ms, about as long as a relay is down.
-**The target is still missed.** [The command](where-the-time-goes.md#restart-waves-t18) is unchanged.
+T18 had no violation with 1,400 viewers, but a black-screen p99 of 115 to 590 ms against a target of 100. With 2,500 it collapsed.
+**A move now requests its running tracks first, and paces the sparse ones by the upstream's markers** (R7). [The command](where-the-time-goes.md#restart-waves-t18) is unchanged.
 
 ## Diagnosis
 
-The first guess was a wait for a path or a dial. It was wrong. The simulator's `replay` example now times joins, and with free computation a 60-relay trace with eight waves has a p99 of at most 8 ms in every second.
-With hubs and cores charged, the same kind of trace has the real shape. The likeness to the downtime is a coincidence.
+The slowest joins had their marker in 2 ms, and then waited 300 to 550 ms, about as long as a relay is down. The first guess was a wait for a path or a dial. It was wrong:
+with free computation, the simulator's p99 is at most 8 ms in every second.
 
-**The joins wait for the surviving hub to list the failover.** Each of the 12 recorders has 10,000 routes, so the crash of a region's first hub moves about 130,000 to its partner.
-That one is idle and cold, because it costs twice as much. At 3 µs a route the move takes about 400 ms of CPU, beside the 45% of a core that the traffic needs. An average over the waves hides it.
+**The joins waited for the surviving hub to list the failover.** Each of the 12 recorders has 10,000 routes, so the crash of a region's first hub moves about 130,000 to its partner.
+That one is idle and cold, because it costs twice as much. Without the recorders, `de8f1d83` had a p99 of 30 ms with 1,400 viewers and 168 with 2,500, and no violation.
+The recorders' tracks have 0.04 to 2 frames a second, so most of that work was for routes with no record to send.
 
-[Join timing](join-timing.md) on a quiet 32-core machine at `9fcb2f0`, a rebased form of `d63764f`, gave these mean waits of the slowest 1%, in ms:
+## The roofline of a moved route
 
-| Seed | Hub, answer | First frame | Core, answer or none | Hub, reading the edit | Hub, reading the answer | Newest group |
-|---|--:|--:|--:|--:|--:|--:|
-| 71 | 104 | 116 | 67 | 41 | 31 | 22 |
-| 72 | 110 | 141 | 76 | 38 | 32 | 45 |
-| 73 | 164 | 43 | 27 | 36 | 25 | 43 |
+A profile of the surviving hub at `de8f1d83`, in a mesh of 60 relays on a busy machine, has about 520 ms for 140,000 routes. That is 3.7 µs each, records included.
 
-No stage dominates. Some joins wait inside one session, behind its own recorder. A join of a camera that another viewer's failover has already requested waits for that listing, wherever it is in the queue.
+| Part | Share |
+|---|--:|
+| Resume cursors: decoding, the table, passing them on | 16% |
+| System calls and TLS | 14% |
+| Ingest of records | 10% |
+| Growing the tables of cursors and readers | 10% |
+| Selecting and writing each route's first record | 7% |
+| The announcements from upstream | 7% |
+| Scheduling and listing the tracks | 6% |
+| Encoding `ANNOUNCE` | 3% |
 
-The report's "longest stall" of 25 s was the frame interval of the sparsest tracks, at 0.04 frames/s. An interruption counted from the last frame, and now counts from at most 1 s before the next is due. The same seeds then gave 1.1 to 2.2 s.
+The rest is spread over functions of under 2% each. In the benchmark, where a prefix has 5 routes, about 45% is for the prefix and not for its routes.
+A route needs a cursor, a reader entry and a few bytes each way, which is about 0.2 µs by estimate. No single change comes near that:
 
-## What was tried
-
-| Change | Result | |
+| Design | What it would save | |
 |---|---|---|
-| Cheaper resume cursors: a hash table without paths, no search for a denial, one pass to parse a path | A moved route takes 1.94 to 2.38 µs against 2.24 to 4.42, in five alternating runs on a busy machine; the best runs differ by 13%. T4 allows 2. | Kept |
-| Every other slice of a session serves one of its 32 newest listings, and `RESUME` is charged a quarter of a message | 48 real relays with 12 recorders on 8 busy cores, alternating: p99 147, 62 and 42 ms against 76, 328 and 94. In the simulator, the first part alone cut the joins over 100 ms from 914 to 869. | Kept |
-| A window of 256 resume cursors for each ms of round trip, with frequent tracks first (`5ea15b5`) | Simulated joins over 100 ms: 616 to 510 in one trace, 276 to 278 in another | Removed |
-| One failover slice in each iteration of the driver, for all sessions | The driver already limits its output phase to 1 ms, so by estimate a round falls only from 20 to 12 ms | Not built |
+| Packed runs of (epoch, seq) and (epoch, alias), with no path | About 9% for `RESUME`, and under 10% for `ANNOUNCE` and its bytes, by that profile | Not built. It needs a negotiated message, and a requester that can restore a track which it has freed meanwhile. |
+| Resuming by prefix | At most the first row | Not built. Each track has its own `seq`, and the hub's cursors remain. |
+| A standby that holds the routes without records | The listing | Not built. Every edit would cost twice, at all times. |
+| Small tables grow by half, and not by one entry; paths without `calloc` | ROUTE_GAIN | Kept |
+
+The earlier conclusion, that no order of the work reaches 100 ms, was wrong. The work that joins and running tracks need is a sixth of the whole.
+The earlier attempts had reordered one queue, whereas the bulk filled every socket and backlog on the path. It has to wait where it starts.
+
+## Pacing
+
+| Step | Evidence |
+|---|---|
+| 1. An origin whose tracks are all sparse stays without an upstream until its turn (`b3422f2d`, replaced by the next commit) | A viewer of one camera made the whole origin move at once. With 60 origins that was about 25 of them at a recorder's edge, by estimate. |
+| 2. By prefix: the edit omits it, and a timer marks it as changed again | A hub that had half of a core still took 819 ms for a join, because the rate was fixed. |
+| 3. Not while the upstream's marker is 10 ms late, and for every move, not only after a crash | Below |
+| 4. Not while a listing is incomplete, in the first 300 ms | Below |
+
+The simulator replayed one crash in the full-size trace of seed 71, with hubs and cores at half of their modelled cost. It counted the viewers' joins of the 99 most popular matches:
+
+| | Joins over 100 ms | Over 200 ms | Slowest, ms | Delivery p99 in the two seconds, ms | Interruptions |
+|---|--:|--:|--:|---|--:|
+| A fixed rate | 1,412 | 635 | 721 | 700, 127 | 0 |
+| With the markers | 1,046 | 314 | 697 | 700, 450 | 0 |
+| With the first 300 ms too | 356 | 101 | 261 | 692, 773 | 11 |
+| The same with markers of 4 ms | 356 | 101 | 261 | 692, 778 | 11 |
+| The first 600 ms instead | 356 | 101 | 261 | 707, 1,060 | 2,229 |
+
+A track that is pending for a second is reported as interrupted, so the spread then went from 750 to 600 ms. The joins that remain slow arrive within 150 ms of the crash.
+
+`SYNCED` would be a better clock than the marker, since it covers the whole path. But a requester cannot tell a distant origin from a slow hub, and a window of 256 routes would take 10 s across an ocean. So it applies only at the start.
+An earlier window of resume cursors (`5ea15b5`) gained little, because it had no lower rate and no exception for running tracks.
+
+**The cost is the delay of sparse tracks**: up to 0.9 s behind a healthy upstream, and 1.5 s behind a late one, if more than 256 move. A track counts as sparse by its mean rate, so one that has just become busy waits too.
+In the `control_plane` example, whose tracks all are sparse, the last frame after a core's crash arrives in 613 to 689 ms instead of 386.
+
+Two other changes have no measurement of their own:
+
+- A link's edits and resume cursors were limited to a fifth of its bytes whenever any record was queued, which at a busy hub is always. The limit now needs a batch that has left records unsent.
+- Returns in 36 batches instead of 8 were tried and undone. A mesh of 10,000 relays then failed its check for an instant without an edit in flight, and the pacer already spreads each batch.
+
+Earlier, every other slice of a session was given to one of its 32 newest listings, and resume cursors lost their paths in the table. Both remain.
 
 ## T18 at full size
 
-One run for each seed and commit, not alternating. The second commit also has worker threads and another flush policy, and lost more CPU to the hypervisor, so **these runs show no gain**.
+On quiet 32-core EPYC virtual machines, a fresh one for each commit, so these are no alternating ratios. Worker threads changed between the commits as well.
 
-| Viewers | Commit | Stolen | Black screen p99, ms | Violations |
+| Commit | Viewers | Seeds | Black screen p99, ms | Violations |
 |---|---|---|---|---|
-| 1,400 | `ee658b8` | 1, 1, 1% | 164, 311, 205 | 0, 0, 0 |
-| | `9fcb2f0` | 3, 4, 1% | 311, 344, 242 | 0, 0, 0 |
-| 2,500 | `ee658b8` | 1, 3, 0% | 13,369, 1,212, 287 | 167,645, 3, 0 |
-| | `9fcb2f0` | 10, 5, 6% | 6,947, 754, 1,180 | 42,298, 0, 13 |
+| `de8f1d83` | 1,400 | 81, 82 | 590, 147 | 0, 0 |
+| | 2,500 | 71, 82 | 12,059, 1,540 | Over 56,000, over 1,300 |
+| Step 3, on `37cabbb5` | 1,400 | 81, 82 | 113, 96 | 0, 0 |
+| | 2,500 | 71, 82 | 623, 401 | 0, 0 |
+| The same with `threads = 1` | 1,400 | 81, 82 | 100, 76 | 0, 0 |
+| | 2,500 | 71, 82 | 1,868, 1,245 | 2,947, 1,459 |
+FINAL_ROWS
 
-With 2,500 viewers, seed 71 at `9fcb2f0` is seconds behind before the first wave. The first hub's threads then run half of the time, and wait for a core for a third. The other violations are of P4, and were not diagnosed.
+## What remains
 
-## Next
-
-The limit is the hub's total work, so no order of that work reaches 100 ms. Two designs would reduce it:
-
-1. **List a moved prefix without naming each track twice.** A recorder's 10,000 routes cost a `RESUME` and an `ANNOUNCE` each, at both ends. Epochs identify tracks, so both could be packed runs of (epoch, seq) and (epoch, alias), with no path.
-2. **Move sparse tracks later**, at a rate that leaves the hub idle time. The window above did not, because a marker is written before its listing. It has to wait for `SYNCED`, and then needs a rule for long paths, and must finish within the 1.5 s of E7.
-
-A backup hub that held the routes without their records would avoid the cold half of the work, for a second copy of every edit.
+- **The running tracks.** About 22,000 of their routes move at once, by estimate, to a hub that must also carry their records. The second of a crash still has a p99 of several hundred ms.
+  A slice serves one listing, so the cache misses of small listings do not overlap. That is the next thing to change.
+- **One thread cannot carry 2,500 viewers through a crash.** Most of its violations are `silent_stall`: no frame and no notice for 3 s, during load moves. The simulator had no late notice with one crash in that trace, so the cause is unknown.
+- A prefix of over 1,024 tracks is not paced, and neither is a first request for sparse tracks.
