@@ -121,7 +121,7 @@ In the failing one of those, they returned from 35.1 to 36.2 s. The entries that
 
 So the findings are probably the removals of a move in flight. A replay with several shards samples at fixed times and counts a finding of its last sample alone, whereas one shard repeats until the sessions agree.
 
-A log of each return timer showed the cause: every late return had been deferred by R12. The other regions' hubs, which ran for about a tenth of the time, were short of CPU because they waited longer than that for a core.
+A log of each return timer showed the cause: every late return had been deferred by R12. The other regions' hubs mostly slept, but counted as short of CPU whenever they waited for a core for longer than they ran.
 With four readers, each then sent a `rank`, and each report postponed the return by 2.5 s. The returns thus came whenever the host had a quiet moment, and most often just after the frames had stopped.
 
 **A relay now sends no `rank` while its thread sleeps for over half of the time and no reader lags.** In two replays before that, returns ran until second 36 and 38, and one had 50 findings. In four after it, the last came before second 34, and none had a finding.

@@ -35,9 +35,9 @@ A route needs a cursor, a reader entry and a few bytes each way, which is about 
 | Packed runs of (epoch, seq) and (epoch, alias), with no path | About 9% for `RESUME`, and under 10% for `ANNOUNCE` and its bytes, by that profile | Not built. It needs a negotiated message, and a requester that can restore a track which it has freed meanwhile. |
 | Resuming by prefix | At most the first row | Not built. Each track has its own `seq`, and the hub's cursors remain. |
 | A standby that holds the routes without records | The listing | Not built. Every edit would cost twice, at all times. |
-| Small tables grow by half, and not by one entry; paths without `calloc` | ROUTE_GAIN | Kept |
+| Small tables grow by half, and not by one entry; paths without `calloc` | A few percent each, by that profile. Runs on a busy machine varied by more. | Kept |
 
-The earlier conclusion, that no order of the work reaches 100 ms, was wrong. The work that joins and running tracks need is a sixth of the whole.
+The earlier conclusion, that no order of the work reaches 100 ms, was wrong. The work that joins and running tracks need is a sixth of the whole, by estimate.
 The earlier attempts had reordered one queue, whereas the bulk filled every socket and backlog on the path. It has to wait where it starts.
 
 ## Pacing
@@ -45,7 +45,7 @@ The earlier attempts had reordered one queue, whereas the bulk filled every sock
 | Step | Evidence |
 |---|---|
 | 1. An origin whose tracks are all sparse stays without an upstream until its turn (`b3422f2d`, replaced by the next commit) | A viewer of one camera made the whole origin move at once. With 60 origins that was about 25 of them at a recorder's edge, by estimate. |
-| 2. By prefix: the edit omits it, and a timer marks it as changed again | A hub that had half of a core still took 819 ms for a join, because the rate was fixed. |
+| 2. By prefix: the edit omits it, and a timer marks it as changed again | On a hub that had half of a core, the second of the crash still had a p99 of 819 ms, because the rate was fixed. |
 | 3. Not while the upstream's marker is 10 ms late, and for every move, not only after a crash | Below |
 | 4. Not while a listing is incomplete, in the first 300 ms | Below |
 
@@ -86,11 +86,10 @@ On quiet 32-core EPYC virtual machines, a fresh one for each commit, so these ar
 | | 2,500 | 71, 82 | 623, 401 | 0, 0 |
 | The same with `threads = 1` | 1,400 | 81, 82 | 100, 76 | 0, 0 |
 | | 2,500 | 71, 82 | 1,868, 1,245 | 2,947, 1,459 |
-FINAL_ROWS
 
 ## What remains
 
 - **The running tracks.** About 22,000 of their routes move at once, by estimate, to a hub that must also carry their records. The second of a crash still has a p99 of several hundred ms.
   A slice serves one listing, so the cache misses of small listings do not overlap. That is the next thing to change.
-- **One thread cannot carry 2,500 viewers through a crash.** Most of its violations are `silent_stall`: no frame and no notice for 3 s, during load moves. The simulator had no late notice with one crash in that trace, so the cause is unknown.
+- **One thread cannot carry 2,500 viewers through a crash.** Most of its violations are `silent_stall`: no frame and no notice for 3 s, in the seconds with load moves. The simulator had no late notice with one crash in that trace, so the cause is unknown.
 - A prefix of over 1,024 tracks is not paced, and neither is a first request for sparse tracks.

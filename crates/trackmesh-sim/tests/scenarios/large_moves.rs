@@ -216,3 +216,26 @@ fn sparse_tracks_wait_for_the_listing_of_a_running_track() {
     world.run_for(millis(710));
     assert_eq!(mesh.count_moved_routes(world), SPARSE_ORIGIN_COUNT * SPARSE_TRACK_COUNT + 1);
 }
+
+/// Each hub is up for less time than the last sparse tracks wait in the queue.
+#[test]
+fn sparse_tracks_lose_nothing_while_their_hubs_crash_in_turn() {
+    const CRASH_COUNT: usize = 24;
+    let world = &mut World::new(1);
+    let mesh = SparseMesh::start(world);
+    let hubs = [mesh.primary, mesh.backup];
+    let mut observations = Vec::new();
+    for index in 0..CRASH_COUNT {
+        world.crash_node(hubs[index % 2]);
+        if index % 8 == 0 {
+            mesh.write_frames(world);
+        }
+        observations.extend(collect_observations(world, millis(10)));
+        world.restart_node(hubs[index % 2]);
+        observations.extend(collect_observations(world, millis(590)));
+    }
+    observations.extend(collect_observations(world, RECOVERY_TIME));
+    let frame_count = count_events(&observations, mesh.recorder, |event| matches!(event, Event::Frame(_)));
+    let gap_count = count_events(&observations, mesh.recorder, |event| matches!(event, Event::Gap(_)));
+    assert_eq!([frame_count, gap_count], [CRASH_COUNT / 8 * SPARSE_ORIGIN_COUNT * SPARSE_TRACK_COUNT, 0]);
+}
