@@ -162,6 +162,7 @@ impl Checker {
             }
             (cursor.next_frame, cursor.next_fragment, cursor.has_skipped) = (id.frame + 1, 0, false);
             statistics.frame_count += 1;
+            statistics.removed_frame_count += u64::from(!cursor.is_requested);
             let due_micros = schedule.get_due_micros(id.frame);
             if due_micros >= cursor.covered_micros {
                 statistics.delivery.add_samples(now.saturating_sub(due_micros), 1);

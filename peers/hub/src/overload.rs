@@ -36,6 +36,8 @@ pub struct Overload {
     pub throughput_ratio: f64,
     /// The same for the lowest step.
     min_throughput_ratio: f64,
+    /// The share of the sent frames that arrived after an edit had removed their track.
+    removed_ratio: f64,
     failures: Failures,
     close_reason: Option<String>,
     /// The end of the first second after the overload in which delivery was within its limit.
@@ -59,12 +61,13 @@ impl fmt::Display for Overload {
         let Failures { gap_count, late_notice_count, withdrawal_count } = self.failures;
         write!(
             formatter,
-            "overload {}x {} | sent {:.0}% of the capacity, at least {:.0}% | {gap_count} gaps, {late_notice_count} late \
+            "overload {}x {} | sent {:.0}% of the capacity, at least {:.0}%, {:.0}% too late | {gap_count} gaps, {late_notice_count} late \
              notices, {withdrawal_count} withdrawals | ",
             self.factor,
             if self.has_passed() { "pass" } else { "FAIL" },
             100.0 * self.throughput_ratio,
             100.0 * self.min_throughput_ratio,
+            100.0 * self.removed_ratio,
         )?;
         match self.recovery_seconds {
             Some(seconds) => write!(formatter, "normal after {seconds} s")?,
@@ -110,10 +113,12 @@ pub fn measure_overload(
     testbed.set_viewer_count(peak_count);
     sleep(options.ramp);
     let (mut failures, mut close_reason, mut is_driver_limited) = (Failures::default(), None, false);
-    let mut ratios = Vec::new();
+    let (mut ratios, mut frame_count, mut removed_count) = (Vec::new(), 0, 0);
     for remaining_count in (1..=OVERLOAD_STEP_COUNT).rev() {
         let step = testbed.measure_step(peak_count, (end - Instant::now()) / remaining_count)?;
         ratios.push(step.compute_frame_rate() / capacity);
+        frame_count += step.statistics.frame_count;
+        removed_count += step.statistics.removed_frame_count;
         is_driver_limited |= step.is_driver_saturated();
         failures.merge(step.statistics.failures);
         close_reason = close_reason.or(step.statistics.close_reason);
@@ -137,6 +142,7 @@ pub fn measure_overload(
         factor,
         throughput_ratio: ratios.iter().sum::<f64>() / ratios.len() as f64,
         min_throughput_ratio: ratios.into_iter().fold(f64::INFINITY, f64::min),
+        removed_ratio: removed_count as f64 / frame_count as f64,
         failures,
         close_reason,
         recovery_seconds,

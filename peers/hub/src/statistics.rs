@@ -58,6 +58,8 @@ pub struct Statistics {
     pub driver_lag: Histogram,
     pub published_frame_count: u64,
     pub frame_count: u64,
+    /// Those of `frame_count` whose track an edit had already removed.
+    pub removed_frame_count: u64,
     pub byte_count: u64,
     pub edit_count: u64,
     pub join_count: u64,
@@ -77,6 +79,7 @@ impl Statistics {
         self.driver_lag.merge(&other.driver_lag);
         self.published_frame_count += other.published_frame_count;
         self.frame_count += other.frame_count;
+        self.removed_frame_count += other.removed_frame_count;
         self.byte_count += other.byte_count;
         self.edit_count += other.edit_count;
         self.join_count += other.join_count;
