@@ -186,3 +186,70 @@ impl Rounds {
         self.0.drain(..).flat_map(|ring| ring.cursors).map(|(entry, _)| entry)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BYTES_PER_SECOND: u64 = 1_000;
+
+    /// Runs one cursor of each of `priorities` for 20 s, on a thread that sends `capacity` times one track's rate.
+    /// Returns each cursor's bytes and its longest wait for a turn in the second half, in which the turns have adapted.
+    fn run_rounds(priorities: &[u8], capacity: u64) -> Vec<(u64, Duration)> {
+        let (mut rounds, mut now) = (Rounds::default(), Timestamp::ZERO);
+        let mut cursors = vec![(0, now, Duration::ZERO); priorities.len()];
+        (0..)
+            .zip(priorities)
+            .for_each(|(index, priority)| rounds.push(now, *priority, EntryId::from_index(index)));
+        while now.as_micros() < 20_000_000 {
+            let turn = rounds.start_turn(now, false).unwrap();
+            let (sent_bytes, served_at, longest_wait) = &mut cursors[turn.entry.index()];
+            let waiting_bytes = now.as_micros() * BYTES_PER_SECOND / 1_000_000 - *sent_bytes;
+            let byte_count = waiting_bytes.min(rounds.count_free_bytes(turn, BYTES_PER_SECOND) as u64);
+            if now.as_micros() > 10_000_000 {
+                *longest_wait = now.duration_since(*served_at).max(*longest_wait);
+            }
+            (*sent_bytes, *served_at) = (*sent_bytes + byte_count, now);
+            now = now + Duration::from_micros(1 + byte_count * 1_000_000 / (capacity * BYTES_PER_SECOND));
+            rounds.finish_turn(now, turn, true);
+        }
+        cursors.into_iter().map(|(sent_bytes, _, longest_wait)| (sent_bytes, longest_wait)).collect()
+    }
+
+    #[test]
+    fn equal_cursors_lag_alike_and_get_the_longest_turns_that_need_no_notice() {
+        for capacity in [25, 50, 75] {
+            for (sent_bytes, longest_wait) in run_rounds(&[0; 100], capacity) {
+                assert!(sent_bytes.abs_diff(200 * capacity) < 1_000, "{capacity}: {sent_bytes} bytes");
+                assert!(
+                    (Duration::from_secs(1)..STARVATION_DURATION).contains(&longest_wait),
+                    "{longest_wait:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn higher_priority_gets_all_its_records_in_short_rounds() {
+        let priorities = Vec::from_iter((0..100).map(|index| u8::from(index < 10)));
+        for &(sent_bytes, longest_wait) in &run_rounds(&priorities, 25)[..10] {
+            assert!(
+                sent_bytes > 19_500 && longest_wait < 2 * MIN_ROUND_DURATION,
+                "{sent_bytes}, {longest_wait:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn starved_cursor_is_returned_once_in_each_scan() {
+        let (mut rounds, entry) = (Rounds::default(), EntryId::from_index(0));
+        let now = Timestamp::ZERO + STARVATION_DURATION;
+        rounds.push(Timestamp::ZERO, 0, entry);
+        rounds.push(now, 0, EntryId::from_index(1));
+        for _ in 0..2 {
+            let cursors = Vec::from_iter(std::iter::from_fn(|| rounds.poll_starved(now)));
+            assert_eq!(cursors, [(entry, STARVATION_DURATION)]);
+            rounds.restart_scan();
+        }
+    }
+}
