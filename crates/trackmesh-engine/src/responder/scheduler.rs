@@ -398,9 +398,15 @@ impl Scheduler {
                     self.insert_ranked(self.build_first_rank(now, get_track(entry)), entry);
                 }
             }
-        } else if !self.by_ticket.is_empty() {
+        } else if self.has_ranked_cursors() {
+            // The backlog's share of the bytes may be less than its joins need, and no `OVERDUE` names a cursor in its queue.
             for _ in 0..SLICE_LENGTH {
-                let Some(entry) = self.pop_ranked(now, Class::Backlog) else { break };
+                let Some(entry) = (match self.by_ticket.is_empty() {
+                    true => self.queues[Class::Backlog as usize].pop_front(),
+                    false => self.pop_ranked(now, Class::Backlog),
+                }) else {
+                    break;
+                };
                 self.rounds.push(now, get_track(entry).metadata.priority, entry);
             }
         }
