@@ -20,9 +20,9 @@ use crate::limits::clamp_delivery_timeout;
 use crate::load::Traffic;
 use crate::viewer_log::{GroupOutcome, TrackRecord, ViewerLog};
 
-/// On WebSocket, frames that are ready together share a message up to this size.
+/// On WebSocket, a frame up to this size is one write with its header.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
-/// On QUIC, copying up to this much is cheaper than another write.
+/// Copying up to this much is cheaper than another write.
 const MAX_COPIED_BYTES: usize = 1 << 10;
 
 /// What the subscriptions of one session share.
@@ -219,7 +219,6 @@ impl<S: Session<SendStream: 'static>> GroupSender<S> {
         let (sequence, first_index) = group.get_position();
         let mut output = session.draft.encode_group_header(self.id, sequence, first_index);
         let (mut previous_timestamp, mut known_frame_count) = (0, first_index as usize);
-        let max_output_bytes = if session.is_message_oriented { MAX_MESSAGE_BYTES } else { MAX_COPIED_BYTES };
         loop {
             let result = tokio::select! {
                 biased;
@@ -245,12 +244,16 @@ impl<S: Session<SendStream: 'static>> GroupSender<S> {
             } else {
                 session.traffic.record_offer(payload.len());
             }
-            let is_copied = output.len() + payload.len() <= max_output_bytes;
-            output.reserve(if is_copied { payload.len() + 16 } else { 16 });
-            session.draft.encode_frame_header(&mut output, previous_timestamp, timestamp, payload.len())?;
-            if is_copied {
+            let header = session.draft.encode_frame_header(previous_timestamp, timestamp, payload.len())?;
+            if output.len() + payload.len() <= MAX_COPIED_BYTES {
+                output.reserve(header.len() + payload.len());
+                output.extend_from_slice(&header);
                 output.extend_from_slice(&payload);
+            } else if session.is_message_oriented && output.is_empty() && payload.len() <= MAX_MESSAGE_BYTES {
+                let encode_frame = || [&header[..], &payload].concat().into();
+                write_chunk(stream, group.share_encoding(session.draft.has_timestamps(), encode_frame)).await?;
             } else {
+                output.extend_from_slice(&header);
                 write_chunk(stream, std::mem::take(&mut output).into()).await?;
                 // QUIC keeps a reference until the acknowledgement, so all viewers share the payload.
                 write_chunk(stream, payload).await?;

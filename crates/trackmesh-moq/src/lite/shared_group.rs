@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
+use bytes::Bytes;
 use moq_net::frame::Frame;
 use moq_net::{StreamError, group, kio};
 use parking_lot::Mutex;
@@ -23,6 +24,8 @@ struct State {
     frames: Vec<Frame>,
     end: Option<Result<(), StreamError>>,
     wakers: Vec<Waker>,
+    /// The frame that was last requested with its header, by its index and whether the header has a timestamp.
+    encoded_frame: Option<((usize, bool), Bytes)>,
 }
 
 /// One viewer's position in a group.
@@ -35,7 +38,7 @@ impl SharedGroup {
     /// Copies the frames that `source` has, and follows it for as long as the result has a reader.
     pub(super) fn start(source: group::Consumer) -> Arc<Self> {
         let sequence = source.sequence;
-        let state = State { source, frames: Vec::new(), end: None, wakers: Vec::new() }.into();
+        let state = State { source, frames: Vec::new(), end: None, wakers: Vec::new(), encoded_frame: None }.into();
         let group = Arc::new(Self { sequence, state });
         if group.poll_source(&kio::Waiter::noop()).is_pending() {
             let group = Arc::downgrade(&group);
@@ -48,7 +51,7 @@ impl SharedGroup {
 
     /// Is ready once the group has ended.
     fn poll_source(&self, waiter: &kio::Waiter) -> Poll<()> {
-        let State { source, frames, end, wakers } = &mut *self.state.lock();
+        let State { source, frames, end, wakers, .. } = &mut *self.state.lock();
         let old_count = frames.len();
         while end.is_none()
             && let Poll::Ready(result) = source.poll_read_frame(waiter)
@@ -92,6 +95,15 @@ impl GroupReader {
         match self {
             Self::Private(group, _) => group.frame_count(),
             Self::Shared { group, .. } => group.state.lock().frames.len(),
+        }
+    }
+
+    /// Returns the result of `encode_frame` for the frame that was last read. Viewers at the live edge share it.
+    pub(super) fn share_encoding(&self, has_timestamp: bool, encode_frame: impl FnOnce() -> Bytes) -> Bytes {
+        let Self::Shared { group, index, .. } = self else { return encode_frame() };
+        match &mut group.state.lock().encoded_frame {
+            Some((key, encoding)) if *key == (*index, has_timestamp) => encoding.clone(),
+            entry => entry.insert(((*index, has_timestamp), encode_frame())).1.clone(),
         }
     }
 

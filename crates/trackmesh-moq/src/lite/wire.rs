@@ -216,23 +216,23 @@ impl Draft {
         )
     }
 
-    /// Appends what precedes a frame of `byte_count` bytes. `previous_timestamp` is 0 for the first of a group.
+    /// Returns what precedes a frame of `byte_count` bytes. `previous_timestamp` is 0 for the first of a group.
     pub(super) fn encode_frame_header(
         self,
-        output: &mut Vec<u8>,
         previous_timestamp: u64,
         timestamp: u64,
         byte_count: usize,
-    ) -> Result<(), StreamError> {
+    ) -> Result<Vec<u8>, StreamError> {
+        let mut output = Vec::with_capacity(16);
         if self.has_timestamps() {
             // Zigzag coding. Timestamps have 62 bits, so this does not overflow.
             let distance =
                 2 * timestamp.abs_diff(previous_timestamp) - u64::from(timestamp < previous_timestamp);
             VarInt::try_from(distance).or(Err(StreamError::MalformedTrack))?;
-            write_integer(output, distance);
+            write_integer(&mut output, distance);
         }
-        write_integer(output, byte_count as u64);
-        Ok(())
+        write_integer(&mut output, byte_count as u64);
+        Ok(output)
     }
 
     /// Returns the start of a stream that requests the announcements below `prefix`.
@@ -369,8 +369,7 @@ mod tests {
     #[test]
     fn encodes_timestamps_as_signed_differences() {
         for (draft, timestamp, expected) in [(4, 12, &[3][..]), (5, 12, &[4, 3]), (5, 8, &[3, 3])] {
-            let mut output = Vec::new();
-            Draft(draft).encode_frame_header(&mut output, 10, timestamp, 3).unwrap();
+            let output = Draft(draft).encode_frame_header(10, timestamp, 3).unwrap();
             assert_eq!(output, expected, "draft {draft}, timestamp {timestamp}");
         }
     }
