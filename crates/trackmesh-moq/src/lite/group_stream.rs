@@ -251,7 +251,8 @@ impl<S: Session<SendStream: 'static>> GroupSender<S> {
                 output.extend_from_slice(&payload);
             } else if session.is_message_oriented && output.is_empty() && payload.len() <= MAX_MESSAGE_BYTES {
                 let encode_frame = || [&header[..], &payload].concat().into();
-                write_chunk(stream, group.share_encoding(session.draft.has_timestamps(), encode_frame)).await?;
+                write_chunk(stream, group.share_encoding(session.draft.has_timestamps(), encode_frame))
+                    .await?;
             } else {
                 output.extend_from_slice(&header);
                 write_chunk(stream, std::mem::take(&mut output).into()).await?;

@@ -2,13 +2,20 @@
 //! those of other workers. The payloads are those of the cache.
 
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use moq_net::frame::Frame;
 use moq_net::{StreamError, group, kio};
 use parking_lot::Mutex;
+use tokio::task::yield_now;
+
+/// A frame is sent to this many viewers before the next are woken, so that their connections stay in the CPU's cache.
+const WAKE_BATCH_SIZE: usize = 8;
+/// After this long the remaining viewers are woken together, because other tasks run between two batches.
+const MAX_BATCHING_DURATION: Duration = Duration::from_millis(20);
 
 /// The next frame, or `None` after the last.
 pub(super) type FrameResult = Result<Option<Frame>, StreamError>;
@@ -38,19 +45,17 @@ impl SharedGroup {
     /// Copies the frames that `source` has, and follows it for as long as the result has a reader.
     pub(super) fn start(source: group::Consumer) -> Arc<Self> {
         let sequence = source.sequence;
-        let state = State { source, frames: Vec::new(), end: None, wakers: Vec::new(), encoded_frame: None }.into();
+        let state =
+            State { source, frames: Vec::new(), end: None, wakers: Vec::new(), encoded_frame: None }.into();
         let group = Arc::new(Self { sequence, state });
-        if group.poll_source(&kio::Waiter::noop()).is_pending() {
-            let group = Arc::downgrade(&group);
-            tokio::spawn(kio::wait(move |waiter| {
-                group.upgrade().map_or(Poll::Ready(()), |group| group.poll_source(waiter))
-            }));
+        if !matches!(group.poll_source(&kio::Waiter::noop()), Poll::Ready((_, true))) {
+            tokio::spawn(follow_source(Arc::downgrade(&group)));
         }
         group
     }
 
-    /// Is ready once the group has ended.
-    fn poll_source(&self, waiter: &kio::Waiter) -> Poll<()> {
+    /// Is ready at each change, with the readers to wake and whether the group has ended.
+    fn poll_source(&self, waiter: &kio::Waiter) -> Poll<(Vec<Waker>, bool)> {
         let State { source, frames, end, wakers, .. } = &mut *self.state.lock();
         let old_count = frames.len();
         while end.is_none()
@@ -62,10 +67,30 @@ impl SharedGroup {
                 Err(error) => (*frames, *end) = (Vec::new(), Some(Err(StreamError::from(&error)))),
             }
         }
-        if end.is_some() || frames.len() > old_count {
-            wakers.drain(..).for_each(Waker::wake);
+        if end.is_none() && frames.len() == old_count {
+            return Poll::Pending;
         }
-        if end.is_some() { Poll::Ready(()) } else { Poll::Pending }
+        let capacity = if end.is_some() { 0 } else { wakers.len() };
+        Poll::Ready((std::mem::replace(wakers, Vec::with_capacity(capacity)), end.is_some()))
+    }
+}
+
+async fn follow_source(group: Weak<SharedGroup>) {
+    loop {
+        let poll_group = |waiter: &kio::Waiter| {
+            group.upgrade().map_or(Poll::Ready((Vec::new(), true)), |group| group.poll_source(waiter))
+        };
+        let (wakers, has_ended) = kio::wait(poll_group).await;
+        let deadline = Instant::now() + MAX_BATCHING_DURATION;
+        for (index, waker) in wakers.into_iter().enumerate() {
+            if index % WAKE_BATCH_SIZE == WAKE_BATCH_SIZE - 1 && Instant::now() < deadline {
+                yield_now().await;
+            }
+            waker.wake();
+        }
+        if has_ended {
+            return;
+        }
     }
 }
 
