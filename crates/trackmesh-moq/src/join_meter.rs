@@ -12,7 +12,9 @@ use futures_util::future::BoxFuture;
 use web_transport_moq::noq::{AsyncTimer, AsyncUdpSocket, Runtime, TokioRuntime};
 
 /// The polls of a connection's QUIC or MoQ driver that its handshake and its first subscription take, roughly.
-pub(crate) const DRIVER_JOIN_POLL_COUNT: usize = 16;
+pub(crate) const DRIVER_JOIN_POLL_COUNT: usize = 40;
+/// The polls of a viewer's request until it is answered, roughly.
+pub(crate) const REQUEST_JOIN_POLL_COUNT: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct JoinMeter {

@@ -67,7 +67,9 @@ pub(crate) async fn accept_connection(
     incoming: noq::Incoming,
 ) -> Result<Option<ClientSession>, HandshakeError> {
     let address = incoming.remote_address();
-    let connection = incoming.await?;
+    // The connection's task would enter the current span at each poll.
+    let connection =
+        tracing::dispatcher::with_default(&tracing::Dispatch::none(), || incoming.accept())?.await?;
     let handshake = connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
     let mut link = Link {
         address,

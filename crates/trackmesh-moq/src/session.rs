@@ -66,7 +66,7 @@ pub(crate) async fn accept_session<S>(
 where
     S: web_transport_trait::Session<SendStream: 'static, RecvStream: 'static>,
 {
-    let transport = FilteredTransport::new(transport);
+    let transport = FilteredTransport::new(transport, context.loads[link.worker_index].join_meter.clone());
     let measured_transport = transport.clone();
     let read_stats = Box::new(move || {
         let stats = web_transport_trait::Session::stats(&measured_transport);
@@ -136,6 +136,7 @@ where
     }
     let has_hop_id = handshake.peer_hop().is_some();
     let (session, driver) = handshake.ok().await?;
+    let meter = context.loads[link.worker_index].join_meter.clone();
     let log = Arc::new(ViewerLog::new(context.viewer_metrics.clone()));
     let (draft, traffic) =
         (Draft::from_version(session.version()), context.loads[link.worker_index].traffic.clone());
@@ -159,7 +160,6 @@ where
         };
         serve_requests(&transport, draft, link.connection.is_none(), resources);
     }
-    let meter = context.loads[link.worker_index].join_meter.clone();
     tokio::spawn(meter.measure_polls(DRIVER_JOIN_POLL_COUNT, moq_net::time::run(driver).in_current_span()));
     let status = SessionStatus {
         id: 0,
@@ -303,17 +303,17 @@ impl Client {
     async fn follow_activity(&self, mut broadcasts: watch::Receiver<Vec<String>>) -> Infallible {
         let Context { sessions, loads, .. } = &*self.context;
         let shares_payloads = Draft::from_version(self.session.version()).is_some();
+        let mut applied_windows = None;
         loop {
             let names = broadcasts.borrow_and_update().clone();
             let is_encoder = !names.is_empty();
             let sent_byte_count = sessions.update_session(self.id, (self.read_stats)(), names);
             if let Some(connection) = &self.link.connection {
                 // The MoQ library copies what it sends, so its window is one second of what the link has carried.
-                resize_windows(
-                    connection,
-                    is_encoder,
-                    if shares_payloads { u64::MAX } else { sent_byte_count },
-                );
+                let windows = (is_encoder, if shares_payloads { u64::MAX } else { sent_byte_count });
+                if applied_windows.replace(windows) != Some(windows) {
+                    resize_windows(connection, windows.0, windows.1);
+                }
                 if shares_payloads && !is_encoder {
                     loads[self.link.worker_index].traffic.record_delivery(sent_byte_count);
                 }

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tracing::Instrument;
 
 use crate::group_expiry::{ExpiringStream, GroupExpiry};
+use crate::join_meter::{JoinMeter, REQUEST_JOIN_POLL_COUNT};
 
 /// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
 pub(crate) const MAX_REQUEST_BYTES: usize = 16 << 10;
@@ -26,6 +27,7 @@ pub(crate) struct FilteredTransport<S: Session> {
     pub(crate) inner: Arc<S>,
     /// The source of the bidirectional streams that the MoQ library accepts.
     requests: Arc<OnceLock<Mutex<mpsc::UnboundedReceiver<RequestStream<S>>>>>,
+    join_meter: JoinMeter,
     expiry: Arc<OnceLock<Arc<GroupExpiry>>>,
 }
 
@@ -51,8 +53,8 @@ impl<R> From<R> for ReplayedStream<R> {
 }
 
 impl<S: Session> FilteredTransport<S> {
-    pub(crate) fn new(inner: S) -> Self {
-        Self { inner: inner.into(), requests: Arc::default(), expiry: Arc::default() }
+    pub(crate) fn new(inner: S, join_meter: JoinMeter) -> Self {
+        Self { inner: inner.into(), join_meter, requests: Arc::default(), expiry: Arc::default() }
     }
 
     pub(crate) fn expire_groups(&self, expiry: GroupExpiry) {
@@ -67,19 +69,16 @@ impl<S: Session> FilteredTransport<S> {
     {
         let ((library_sender, receiver), transport) = (mpsc::unbounded_channel(), self.inner.clone());
         self.requests.get_or_init(|| receiver.into());
-        let closing_sender = library_sender.clone();
+        let (closing_sender, meter) = (library_sender.clone(), self.join_meter.clone());
         let accept_streams = async move {
             let mut requests = JoinSet::new();
             while let Ok((mut writer, reader)) = transport.accept_bi().await {
                 while requests.try_join_next().is_some() {}
                 writer.set_priority(CONTROL_PRIORITY);
                 let library_sender = library_sender.clone();
-                requests.spawn(handle_request(IncomingRequest {
-                    writer,
-                    reader,
-                    head: Vec::new(),
-                    library_sender,
-                }));
+                let request =
+                    handle_request(IncomingRequest { writer, reader, head: Vec::new(), library_sender });
+                requests.spawn(meter.clone().measure_polls(REQUEST_JOIN_POLL_COUNT, request));
             }
         };
         let task = async move {

@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use super::announcements::{AnnouncementStream, AnnouncementViewer};
 use super::feed::Feeds;
 use super::group_stream::{GroupSender, SessionSender};
+use super::probe::write_estimates;
 use super::subscription::Subscription;
 use super::wire::{Draft, Preferences, Request};
 use crate::egress::{NEWEST_GROUP, TrackStarts};
@@ -73,6 +74,11 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
             Some((Request::Announcements { prefix }, _)) => {
                 let announcements = AnnouncementStream::new(self.announcements.clone(), prefix);
                 tokio::select! { _ = announcements.write_announcements(writer) => {} _ = reader.read_chunk(1) => {} }
+                StreamError::Cancel
+            }
+            Some((Request::Probe, _)) => {
+                let estimates = write_estimates(&*self.sender.transport, self.sender.draft, writer);
+                tokio::select! { _ = estimates => {} _ = reader.read_chunk(1) => {} }
                 StreamError::Cancel
             }
             Some((Request::Track { broadcast, name, subscription }, _))

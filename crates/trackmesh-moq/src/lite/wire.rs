@@ -12,6 +12,7 @@ const GROUP_STREAM: u64 = 0;
 const ANNOUNCE_STREAM: u64 = 1;
 const SUBSCRIBE_STREAM: u64 = 2;
 const FETCH_STREAM: u64 = 3;
+const PROBE_STREAM: u64 = 4;
 const TRACK_STREAM: u64 = 6;
 
 /// The number of a moq-lite draft.
@@ -31,6 +32,8 @@ pub(super) enum Request {
         /// The id of a subscription, with what it asks for.
         subscription: Option<(u64, Preferences)>,
     },
+    /// For estimates of the link.
+    Probe,
     /// Of another type, or malformed.
     Other,
 }
@@ -110,7 +113,9 @@ impl Draft {
     /// Decodes the start of a stream, and advances `input` past it. Returns `None` if `input` is too short.
     pub(super) fn decode_request(self, input: &mut &[u8]) -> Option<Request> {
         let stream_type = read_integer(input)?;
-        if !matches!(stream_type, ANNOUNCE_STREAM | SUBSCRIBE_STREAM | FETCH_STREAM | TRACK_STREAM) {
+        if stream_type == PROBE_STREAM && self.0 >= 3 {
+            return Some(Request::Probe);
+        } else if !matches!(stream_type, ANNOUNCE_STREAM | SUBSCRIBE_STREAM | FETCH_STREAM | TRACK_STREAM) {
             return Some(Request::Other);
         }
         Some(self.decode_body(stream_type, read_bytes(input)?).unwrap_or(Request::Other))
@@ -189,6 +194,16 @@ impl Draft {
     /// Returns the message that names the sequence after a track's last group, if this draft has one.
     pub(super) fn encode_subscription_end(self, sequence: u64) -> Option<Vec<u8>> {
         (self.0 >= 5).then(|| encode_integer_message(1, &[sequence]))
+    }
+
+    /// Zero means unknown.
+    pub(super) fn encode_estimate(self, bits_per_second: u64, rtt_ms: u64) -> Vec<u8> {
+        let mut body = Vec::new();
+        write_integer(&mut body, bits_per_second);
+        if self.0 >= 4 {
+            write_integer(&mut body, rtt_ms);
+        }
+        encode_message(None, &body)
     }
 
     /// Returns `None` if this draft has no datagrams.
@@ -376,7 +391,7 @@ mod tests {
 
     #[test]
     fn leaves_other_and_malformed_requests_to_the_library() {
-        for message in [&b"\x04"[..], b"\x02\x02\x00\x09", b"\x01\x02\x01\xff"] {
+        for message in [&b"\x05"[..], b"\x02\x02\x00\x09", b"\x01\x02\x01\xff"] {
             assert_eq!(Draft(6).decode_request(&mut &*message), Some(Request::Other), "{message:?}");
         }
     }

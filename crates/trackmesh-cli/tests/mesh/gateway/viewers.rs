@@ -115,3 +115,14 @@ async fn full_gateway_reports_it_and_redirects_viewers() {
     let _connection = client.connect(url.parse::<url::Url>().unwrap());
     await_with_timeout("the broadcast", viewed.consume().routed_broadcast("cam")).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn viewer_gets_an_estimate_of_its_link() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    for version in ["moq-lite-03", "moq-lite-06"] {
+        let viewer = gateway.connect_with_version("http", "/", version);
+        let mut estimate = viewer.connection.recv_bandwidth();
+        while await_with_timeout("an estimate", estimate.changed()).await.unwrap().is_none() {}
+    }
+}
