@@ -100,7 +100,8 @@ impl<W: SendStream> SendStream for ExpiringStream<W> {
                 .start_group(&chunk)
                 .map_or(State::Other, |deadline| State::Group(expiry.clone(), deadline));
         }
-        if let State::Group(_, deadline) = &self.state {
+        if let State::Group(expiry, deadline) = &self.state {
+            expiry.traffic.record_write(chunk.len());
             tokio::select! {
                 biased;
                 result = self.inner.write_chunk(chunk.clone()) => return result,

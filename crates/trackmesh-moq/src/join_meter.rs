@@ -15,6 +15,8 @@ use web_transport_moq::noq::{AsyncTimer, AsyncUdpSocket, Runtime, TokioRuntime};
 pub(crate) const DRIVER_JOIN_POLL_COUNT: usize = 40;
 /// The polls of a viewer's request until it is answered, roughly.
 pub(crate) const REQUEST_JOIN_POLL_COUNT: usize = 4;
+/// Joins also take time in the endpoint's task and in the runtime, which is not measured.
+const JOIN_OVERHEAD_FACTOR: f64 = 1.15;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct JoinMeter {
@@ -42,7 +44,7 @@ impl JoinMeter {
 
     /// Returns the time since the last call.
     pub(crate) fn take_duration(&self) -> Duration {
-        Duration::from_nanos(self.nanoseconds.swap(0, Relaxed))
+        Duration::from_nanos(self.nanoseconds.swap(0, Relaxed)).mul_f64(JOIN_OVERHEAD_FACTOR)
     }
 }
 

@@ -31,6 +31,10 @@ const MIN_ADMISSION_RATE: f64 = 10.0;
 const MAX_ADMISSION_RATE: f64 = 250.0;
 /// Handshakes in one interval beyond the admissions, about a tenth of it. They let encoders in, and give refusals a code.
 const EXTRA_HANDSHAKE_COUNT: usize = 8;
+/// The usual CPU time of a write to a viewer, and of each of its bytes. The time of joins is an estimate, so these bound
+/// the share of the busy time that may be attributed to them.
+const WRITE_NANOSECONDS: u64 = 25_000;
+const BYTE_NANOSECONDS: u64 = 4;
 /// A worker admits and keeps this many viewers at any load, of which they cannot be the cause.
 const MIN_VIEWERS: usize = 16;
 /// Viewers keep up while they get this share of their tracks.
@@ -61,12 +65,18 @@ pub(crate) struct Load {
 pub(crate) struct Traffic {
     offered_bytes: AtomicU64,
     delivered_bytes: AtomicU64,
+    /// The usual CPU time of the writes to all viewers.
+    write_nanoseconds: AtomicU64,
     skipped_group_count: AtomicU64,
 }
 
 impl Traffic {
     pub(crate) fn record_offer(&self, byte_count: usize) {
         self.offered_bytes.fetch_add(byte_count as u64, Relaxed);
+    }
+
+    pub(crate) fn record_write(&self, byte_count: usize) {
+        self.write_nanoseconds.fetch_add(WRITE_NANOSECONDS + BYTE_NANOSECONDS * byte_count as u64, Relaxed);
     }
 
     pub(crate) fn record_delivery(&self, byte_count: u64) {
@@ -204,6 +214,8 @@ impl Load {
     pub(crate) fn apply_sample(&self, busy_share: f64, utilization: f64, viewer_count: usize) -> usize {
         let [offered_bytes, delivered_bytes] =
             [&self.traffic.offered_bytes, &self.traffic.delivered_bytes].map(|count| count.swap(0, Relaxed));
+        let write_duration = Duration::from_nanos(self.traffic.write_nanoseconds.swap(0, Relaxed));
+        let utilization = utilization.max(busy_share.min(write_duration.div_duration_f64(SAMPLE_INTERVAL)));
         let mut samples = self.samples.lock();
         samples.push_sample(Sample { busy_share, utilization, viewer_count, offered_bytes, delivered_bytes });
         let admission_count = samples.count_admissions();
@@ -309,6 +321,16 @@ mod tests {
                 delivered_bytes: 9,
             });
             assert_eq!((samples.take_excess_count(), samples.count_admissions()), (0, 0));
+        }
+    }
+
+    #[test]
+    fn attributes_the_usual_time_of_writes_to_viewers_during_joins() {
+        for (byte_count, busy_share, expected) in [(0, 1.0, 0.25), (6250, 1.0, 0.5), (6250, 0.125, 0.125)] {
+            let load = Load::default();
+            (0..1000).for_each(|_| load.traffic.record_write(byte_count));
+            load.apply_sample(busy_share, 0.0, 100);
+            assert_eq!(load.get_utilization(), expected, "{byte_count} bytes, busy share {busy_share}");
         }
     }
 

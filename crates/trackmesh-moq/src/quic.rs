@@ -23,6 +23,8 @@ use crate::steering::WorkerIdGenerator;
 
 /// The rest of a `ClientHello` that spans several packets. The repetitions of a client that waits are dropped.
 const MAX_QUEUED_HANDSHAKE_BYTES: u64 = 6 << 10;
+/// The search for a path's MTU then probes 1,326 and 1,452 bytes. The default takes five probes.
+const MIN_MTU_STEP: u16 = 120;
 /// What a client may have in flight before it publishes.
 const INITIAL_RECEIVE_WINDOW: u32 = 256 << 10;
 
@@ -32,7 +34,10 @@ pub(crate) fn build_server_config(certificate: &Arc<Certificate>) -> io::Result<
     let (defaults, max_streams) =
         (moq_tokio::quic::Config::default(), VarInt::from_u32(DEFAULT_MAX_STREAMS as u32));
     let mut transport = noq::TransportConfig::default();
+    let mut mtu_discovery = noq::MtuDiscoveryConfig::default();
+    mtu_discovery.minimum_change(MIN_MTU_STEP);
     transport
+        .mtu_discovery_config(Some(mtu_discovery))
         .max_idle_timeout(defaults.idle_timeout.try_into().ok())
         .keep_alive_interval(Some(defaults.keep_alive))
         .max_concurrent_bidi_streams(max_streams)

@@ -39,7 +39,8 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use trackmesh::{
-    EndReason, Epoch, Event, FetchError, Frame, ListingEvent, Path, Prefix, PrefixSet, Subscriber, Watcher,
+    CloseCode, EndReason, Epoch, Error, Event, FetchError, Frame, ListingEvent, Path, Prefix, PrefixSet,
+    Subscriber, Watcher,
 };
 use trackmesh_auth::AccessPolicy;
 use trackmesh_service::log_limited;
@@ -244,6 +245,33 @@ impl Egress {
             self.directory.announce_broadcasts();
             self.interest.send_edit(&self.subscriber);
         }
+    }
+
+    /// Returns `error` unless fewer prefixes or fewer edits avoid it.
+    fn start_reconnection(&mut self, error: Error) -> Result<(), Error> {
+        match &error {
+            Error::Refused(reason) if reason.code == CloseCode::TooManyPrefixes => {
+                self.interest.mark_too_large()
+            }
+            Error::Refused(reason) if reason.code == CloseCode::EditRateExceeded => {
+                self.interest.reduce_edit_rate()
+            }
+            _ => return Err(error),
+        }
+        log_limited!(warn, 1, %error, "viewers have exceeded a limit of the relay; reconnecting");
+        self.reconnection.start_dialling();
+        Ok(())
+    }
+
+    fn replace_subscriber(&mut self, subscriber: Subscriber) {
+        self.subscriber = subscriber;
+        self.fetch_replies.clear();
+        self.backfill_paths.clear();
+        self.tracks.values_mut().for_each(|track| track.await_resumption());
+        self.interest
+            .restart_interest(&self.subscriber)
+            .iter()
+            .for_each(|path| self.refuse_excess_track(path));
     }
 
     fn get_track(&mut self, path: &Path) -> &mut EgressTrack {

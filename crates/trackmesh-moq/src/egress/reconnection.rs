@@ -5,10 +5,8 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use trackmesh::{ClientOptions, CloseCode, Error, Subscriber, SubscriberHandle};
-use trackmesh_service::log_limited;
+use trackmesh::{ClientOptions, Error, Subscriber, SubscriberHandle};
 
-use super::Egress;
 use crate::config::GatewayConfig;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -45,7 +43,7 @@ impl Reconnection {
     }
 
     /// Dials until a relay accepts or refuses the gateway.
-    fn start_dialling(&mut self) {
+    pub(super) fn start_dialling(&mut self) {
         let (relays, mut options, token) =
             (self.relays.clone(), self.client_options.clone(), self.token.clone());
         let fallback_token = self.current_subscriber.borrow().get_fallback_token();
@@ -76,34 +74,5 @@ impl Reconnection {
             }
             Ok(subscriber)
         }))
-    }
-}
-
-impl Egress {
-    /// Returns `error` unless fewer prefixes or fewer edits avoid it.
-    pub(super) fn start_reconnection(&mut self, error: Error) -> Result<(), Error> {
-        match &error {
-            Error::Refused(reason) if reason.code == CloseCode::TooManyPrefixes => {
-                self.interest.mark_too_large()
-            }
-            Error::Refused(reason) if reason.code == CloseCode::EditRateExceeded => {
-                self.interest.reduce_edit_rate()
-            }
-            _ => return Err(error),
-        }
-        log_limited!(warn, 1, %error, "viewers have exceeded a limit of the relay; reconnecting");
-        self.reconnection.start_dialling();
-        Ok(())
-    }
-
-    pub(super) fn replace_subscriber(&mut self, subscriber: Subscriber) {
-        self.subscriber = subscriber;
-        self.fetch_replies.clear();
-        self.backfill_paths.clear();
-        self.tracks.values_mut().for_each(|track| track.await_resumption());
-        self.interest
-            .restart_interest(&self.subscriber)
-            .iter()
-            .for_each(|path| self.refuse_excess_track(path));
     }
 }

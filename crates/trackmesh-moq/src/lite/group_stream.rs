@@ -235,6 +235,7 @@ impl<S: Session<SendStream: 'static>> GroupSender<S> {
                 if result.is_some() { break } else { continue }
             };
             let (timestamp, payload) = (frame.timestamp.value(), frame.payload);
+            session.traffic.record_write(payload.len());
             if session.is_message_oriented {
                 // The frames that wait behind this one are taken to be of its size.
                 let frame_count = group.count_frames().max(known_frame_count);
