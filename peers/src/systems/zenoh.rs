@@ -1,5 +1,5 @@
 //! Zenoh with reliable, blocking publishers and a data queue of 16. Scouting, shared memory and
-//! timestamping are off.
+//! timestamping are off, and a router accepts more than its default of 1,000 sessions.
 
 use std::any::Any;
 use std::collections::HashMap;
@@ -56,6 +56,7 @@ impl Zenoh {
             "timestamping": {"enabled": false},
             "transport": {
                 "shared_memory": {"enabled": false},
+                "unicast": {"max_sessions": 20_000},
                 "link": {
                     "tx": {"lease": if self.has_fast_failover { 1_000 } else { 10_000 }, "queue": {"size": {"data": 16}}},
                     "tls": {"root_ca_certificate": environment.get_ca_path()},
