@@ -55,13 +55,21 @@ The meshes of T2, T9, T11, T17 and T18 lack one of the two, and a cached join th
 | Batches of 62 ms from the publisher, no 4 ms for group starts, one flush for all subscribers | Wake-ups 518 to 217; 1,082 to 445; 546 to 211. CPU 37 to 27; 68 to 46; 38 to 29 ms. Header bytes 4.2 to 3.2 a frame. | One binary, 48 relays, the threshold of links lowered; one run each |
 | Other origins' records are kept for 2 s | Page faults 490 to 273; 414 to 127; 281 to 87. Largest RSS 90 to 50 MiB. | 90 relays with 14 hubs, together with the next row |
 | One order of hubs for each edge; markers on links share a write | Edge wake-ups 250 to 229, hub writes 355 to 300 | The same runs. The two were not separated. |
-| One heartbeat a second from subscribers | 36 of an edge's 209 wake-ups | Counted in `strace`; no run after the change |
+| One heartbeat a second from subscribers | An edge's wake-ups 209 to 185 | Two builds, with other changes between them |
 | A thread that touches the pages of the next blocks | Not measurable here, where a fault costs a tenth as much | |
 
 - **The first hop must do the batching.** A relay copies chunks as they arrived, so three frames that the publisher sends as one chunk are one visit to the track at each of six hops. Only the relay knows that it is loaded, hence `BATCHING`.
 - **Cores wrote most often.** With 35 links they counted as small, so each group start left within 4 ms, and a link between cores always has one.
 - **The price is delivery delay**: p50 from 94 to 129 ms and p99 from 164 to 250, with a round trip of 88 ms. A cached join just after a group start waits for that group, so cached p99 rose from 8 to 98 ms. The p99 of all joins stayed at 102.
 - A short cache is what a small `cache_bytes` already gives: the relay fetches from upstream. The origin and the publisher keep the whole retention, and a record that a reader has yet to get stays.
+
+All changes together, in three alternating runs of the model trace at `98d39661`. No run had a violation.
+
+| | All relays, CPU s | An edge, ms/s | A hub | A core | An edge's wake-ups | Black screen p99, ms | Delivery p99 |
+|---|---|---|---|---|--:|---|---|
+| `a244c1b` | 79, 91, 79 | 53, 65, 53 | 57, 72, 60 | 26, 32, 27 | 1,060 | 98, 113, 107 | 86, 90, 88 |
+| `batch_interval = "0s"` | 53, 56, 52 | 37, 38, 36 | 42, 45, 41 | 22, 22, 21 | 413 | 100, 107, 100 | 160, 160, 160 |
+| Default | 44, 41, 39 | 26, 24, 22 | 33, 30, 29 | 18, 15, 15 | 185 | 102, 109, 100 | 262, 254, 262 |
 
 ## What failed, or was rejected
 
