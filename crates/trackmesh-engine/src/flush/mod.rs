@@ -29,6 +29,9 @@ pub const MAX_UNBATCHED_LINKS: usize = (LINK_DELAY.as_micros() / LOADED_WRITE_IN
 const MAX_SHARED_FLUSH_LENGTH: usize = 2 * BATCH_LENGTH;
 /// Three times the sum of the waits for batches on a path of six links.
 const MIN_BATCHED_LAG: Duration = Duration::from_secs(1);
+/// A publisher's small records wait although they fill a write, because only a whole interval merges those of one track.
+const MAX_MERGED_RECORD_BYTES: usize = 1024;
+const MERGED_WEIGHT_DIVISOR: usize = 16;
 /// A group that starts this soon after an edit may have been the newest at that edit.
 const JOIN_DURATION: Duration = Duration::from_millis(250);
 /// The writes that share one wake-up, if that many sessions wait.
@@ -185,6 +188,13 @@ impl FlushQueue {
     #[inline]
     pub fn is_batching(&self) -> bool {
         !self.batch_interval.is_zero()
+    }
+
+    /// Returns what records with `payload_bytes` count toward a full write, which ends their session's wait.
+    #[inline]
+    pub fn weigh_payload(&self, payload_bytes: usize) -> usize {
+        let is_merged = self.is_first_hop && self.is_batching() && payload_bytes <= MAX_MERGED_RECORD_BYTES;
+        if is_merged { payload_bytes / MERGED_WEIGHT_DIVISOR } else { payload_bytes }
     }
 
     pub fn set_batch_interval(&mut self, interval: Duration, is_first_hop: bool) {

@@ -119,7 +119,8 @@ impl Responder {
 
     #[inline]
     fn schedule_flush(&mut self, context: &mut Context, class: Class, records: &NewRecords) {
-        let waiting_bytes = self.scheduler.add_waiting_record(records.payload_bytes as usize);
+        let waiting_bytes =
+            self.scheduler.add_waiting_record(context.deferred.weigh_payload(records.payload_bytes as usize));
         if class != Class::Live || waiting_bytes >= MAX_BATCH_BYTES {
             context.urgent.push(self.slot);
         } else if records.has_group_start {

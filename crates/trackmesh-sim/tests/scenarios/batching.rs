@@ -76,6 +76,16 @@ impl Mesh {
     }
 }
 
+/// Returns the header bytes that `node` sends for each frame in the next second.
+fn measure_header_bytes(simulation: &mut Simulation, node: NodeId) -> Result<f64> {
+    let old_counters = simulation.world.get_metrics(node).counters;
+    simulation.run_for(seconds(1))?;
+    let counters = simulation.world.get_metrics(node).counters;
+    let [bytes, frames] =
+        ["header_bytes_sent", "frames_sent"].map(|name| counters[name] - old_counters[name]);
+    Ok(bytes as f64 / frames as f64)
+}
+
 fn get_cache_bytes(world: &World, relay: NodeId) -> u64 {
     world.get_metrics(relay).gauges["cache_bytes"]
 }
@@ -84,21 +94,12 @@ fn get_cache_bytes(world: &World, relay: NodeId) -> u64 {
 fn loaded_mesh_with_a_long_link_batches_until_the_load_ends() -> Result<()> {
     let simulation = &mut Simulation::new(1);
     let mesh = Mesh::start(simulation, MANY_EDGES, millis(50), BUSY)?;
-    let read_headers = |world: &World| {
-        let counters = world.get_metrics(mesh.origin).counters;
-        (counters["header_bytes_sent"], counters["frames_sent"])
-    };
-    let (start, (old_bytes, old_frames)) = (simulation.world.now(), read_headers(&simulation.world));
+    let start = simulation.world.now();
     let [publisher_writes, viewer_writes, ack_count] = mesh.count_writes(simulation)?;
     check_at_most("the publisher's writes", publisher_writes, 21)?;
     check_at_most("writes to the viewer", viewer_writes, 14)?;
     check_at_most("the viewer's heartbeats", ack_count, 2)?;
-    let (bytes, frames) = read_headers(&simulation.world);
-    check_at_most(
-        "header bytes for each frame",
-        (bytes - old_bytes) as f64 / (frames - old_frames) as f64,
-        3.2,
-    )?;
+    check_at_most("header bytes for each frame", measure_header_bytes(simulation, mesh.origin)?, 3.2)?;
     check_at_most("lag", measure_lag(simulation, "/league", start..start + millis(700)), millis(230))?;
 
     simulation.world.report_host_busy_ratio(0.05);
@@ -188,5 +189,19 @@ fn edge_with_many_hubs_reads_from_few_of_them() -> Result<()> {
     let is_used = |hub: &&NodeId| simulation.world.get_metrics(**hub).gauges["outbound_routes"] > 0;
     // The best of four hubs is never one of the last three.
     check_at_most("hubs with routes", hubs.iter().filter(is_used).count(), hubs.len() - 3)?;
+    finish_tracks(simulation)
+}
+
+#[test]
+fn publisher_that_fills_several_writes_in_an_interval_still_merges_its_records() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let mesh = Mesh::start(simulation, MANY_EDGES, millis(50), BUSY)?;
+    for index in 0..400 {
+        simulation.publish_track(mesh.publisher, &format!("/league/other/cam-{index}/720p"), PATTERN);
+    }
+    let video = TrackPattern { frame_bytes: 4_000, ..PATTERN };
+    simulation.publish_track(mesh.publisher, "/league/other/cam-0/1080p", video);
+    simulation.run_for(seconds(1))?;
+    check_at_most("header bytes for each frame", measure_header_bytes(simulation, mesh.publisher)?, 3.2)?;
     finish_tracks(simulation)
 }
