@@ -56,6 +56,9 @@ use crate::node::Node;
 use crate::wire::SessionMessage;
 use crate::{Authorizer, CacheShortfall, OriginId, Path, RelayConfig, SessionId, Timestamp};
 
+/// The routing of a relay with no more links cannot keep a thread busy.
+const MAX_UNFLOODED_LINKS: usize = 8;
+
 /// The state machine of one relay process.
 pub struct RelayCore(Engine<Relay>);
 
@@ -143,6 +146,17 @@ impl RelayCore {
     /// more of them, so a driver should favour output.
     pub fn is_evicting_unsent_records(&self) -> bool {
         self.0.role.forwarder.get_inbound_state().store.paces_fetches()
+    }
+
+    /// Returns whether running records wait for batches (L10).
+    pub fn is_batching(&self) -> bool {
+        !self.0.role.batching.interval.is_zero()
+    }
+
+    /// Returns whether the relay has many links and no peer requests a track, so that its output is routing.
+    pub fn is_routing_only(&self) -> bool {
+        let relay = &self.0.role;
+        relay.neighbours.len() > MAX_UNFLOODED_LINKS && relay.forwarder.get_inbound_state().demand.len() == 0
     }
 
     /// Raises the transit cost, and tells clients that the process exits within `timeout`.

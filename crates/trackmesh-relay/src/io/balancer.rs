@@ -14,6 +14,11 @@ const START_LOAD: f64 = 0.6;
 const START_CPU_LOAD: f64 = 0.5;
 /// They stop when all threads together have less.
 const STOP_LOAD: f64 = 0.45;
+/// The same three for a relay that batches (L10). Its load comes in bursts that may wait, and its host is busy, where
+/// workers add a third to its CPU time and lengthen its joins (`journal/full-size-runs.md`).
+const BATCHING_START_LOAD: f64 = 0.85;
+const BATCHING_START_CPU_LOAD: f64 = 0.75;
+const BATCHING_STOP_LOAD: f64 = 0.75;
 /// Less output than this costs as much to hand over as to write.
 const MIN_OUTPUT_LOAD: f64 = 0.1;
 /// Above this mean load the threads double. One with less keeps its sessions. The flush budget aims a little lower.
@@ -96,6 +101,9 @@ pub(super) struct Balancer {
     /// The mean over all further threads that may start, so it nears 1 only when none can be added.
     pub mean_worker_load: f64,
     placement_count: usize,
+    pub is_batching: bool,
+    /// Only the core can build routing messages, although they count as output.
+    pub is_routing_only: bool,
 }
 
 impl Balancer {
@@ -188,13 +196,18 @@ impl Balancer {
         let worker_load = self.workers.iter().map(|load| load.busy_load).sum::<f64>();
         // A further worker would only wait for the same sections.
         let total_load = self.serial_load + worker_load - self.lock_wait_load;
+        let [start_load, start_cpu_load, stop_load] = match self.is_batching {
+            true => [BATCHING_START_LOAD, BATCHING_START_CPU_LOAD, BATCHING_STOP_LOAD],
+            false => [START_LOAD, START_CPU_LOAD, STOP_LOAD],
+        };
         let needs_workers = match self.thread_count {
             1 => {
-                total_load >= START_LOAD
-                    && self.protocol_cpu_load >= START_CPU_LOAD
+                !self.is_routing_only
+                    && total_load >= start_load
+                    && self.protocol_cpu_load >= start_cpu_load
                     && worker_load >= MIN_OUTPUT_LOAD
             }
-            _ => total_load >= STOP_LOAD,
+            _ => total_load >= stop_load,
         };
         match self.thread_count {
             _ if !needs_workers => 1,
@@ -336,6 +349,24 @@ mod tests {
             let mut model = Model { run_ratio, ..Model::new(max_thread_count) };
             model.run_load(10_000, serial_load, session_load);
             assert_eq!(model.session_counts, [SESSION_COUNT]);
+        }
+    }
+
+    #[test]
+    fn routing_starts_no_worker_and_batches_start_them_only_at_saturation() {
+        let mut model = Model::new(8);
+        model.balancer.is_routing_only = true;
+        model.run_load(1_000, 0.7, 0.5);
+        assert_eq!(model.session_counts, [SESSION_COUNT]);
+
+        (model.balancer.is_routing_only, model.balancer.is_batching) = (false, true);
+        for (session_load, has_workers) in [(0.4, false), (1.0, true), (0.4, false)] {
+            model.run_load(4_000, 0.3, session_load);
+            assert_eq!(
+                model.balancer.get_thread_count() > 1,
+                has_workers,
+                "`session_load` is {session_load}"
+            );
         }
     }
 

@@ -218,7 +218,7 @@ impl ProtocolThread {
                 && decode_waiting_input(&mut state.core, MIN_INPUT_DURATION.max(2 * request_duration));
             let has_work = !self.shard.may_run_timers && state.core.continue_work(read_clock());
             self.shard.run_endpoint(&mut state.core, |_| false);
-            self.pool.count_sessions(state);
+            self.pool.observe_state(state);
             shared.replace_core_deadline(state.core.poll_timeout());
             (
                 state.core.is_evicting_unsent_records(),

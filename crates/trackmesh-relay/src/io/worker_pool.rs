@@ -117,7 +117,9 @@ impl WorkerPool {
         self.balancer.select_worker().map_or(CORE_SHARD, |index| LOCAL_SHARD + index)
     }
 
-    pub fn count_sessions(&mut self, state: &RelayState) {
+    pub fn observe_state(&mut self, state: &RelayState) {
+        self.balancer.is_batching = state.core.is_batching();
+        self.balancer.is_routing_only = state.core.is_routing_only();
         self.session_counts.clear();
         self.session_counts.extend(state.shards.iter().map(|shard| shard.session_count));
     }
@@ -180,7 +182,7 @@ impl WorkerPool {
             }
             shared.run_section(state, |state, now| {
                 state.add_worker(now, handle.clone());
-                self.count_sessions(state);
+                self.observe_state(state);
             });
             self.shards.push(handle);
         }
