@@ -55,11 +55,6 @@ def start_thread(function, *arguments):
     return thread
 
 
-def discard_output(process):
-    while process.stdout.read1(1 << 20):
-        pass
-
-
 def split_address(address):
     host, port = address.split(":")
     return host, int(port)
@@ -272,19 +267,11 @@ class Relay:
         return {name.split('"')[1]: int(value) for name, value in metrics if value and "session_closes" in name}
 
 
-def get_rss_mib(process):
-    return int(Path(f"/proc/{process.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") / 2**20
-
-
 def format_cpu_times(process):
     """Return the time that `process` has run and waited for a core, which distinguishes load from starvation."""
     rows = [path.read_text().split() for path in Path(f"/proc/{process.pid}/task").glob("*/schedstat")]
     running_s, waiting_s = (sum(int(row[column]) for row in rows) / 1e9 for column in (0, 1))
     return f"CPU {running_s:.1f} s, run queue {waiting_s:.1f} s"
-
-
-def count_descriptors(process):
-    return len(os.listdir(f"/proc/{process.pid}/fd"))
 
 
 class Publication:
@@ -421,12 +408,6 @@ class Subscriber:
     def wait_until_idle(self, idle_s=3, timeout_s=25):
         start_s = time.monotonic()
         poll_until(lambda: time.monotonic() - max(start_s, self.events[-1]["time_s"]) > idle_s, timeout_s)
-
-    def get_longest_silence_s(self, track):
-        """Return the longest time from a frame of `track` to the next event of any kind for it."""
-        events = [event for event in self.events if event.get("track", track) == track]
-        pairs = zip(events, events[1:])
-        return max((later["time_s"] - event["time_s"] for event, later in pairs if "index" in event), default=0)
 
     def get_delays(self, publications):
         """Return (send time, delay) for each delivered frame of `publications`, in seconds."""

@@ -98,9 +98,6 @@ class Server:
         self.process.send_signal(signal_number)
         return self.process.wait()
 
-    def get_rss_mib(self):
-        return int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") / 2**20
-
 
 class Relay(Server):
     def __init__(self, name, peers=(), flags=()):
@@ -340,14 +337,6 @@ class Camera:
             self.tick_count += 1
             time.sleep(max(0, self.start_s + self.tick_count / FRAME_RATE - time.monotonic()))
 
-    def end_broadcast(self):
-        with self.client.lock:
-            self.is_running = False
-            for name in list(self.tracks):
-                self.end_track(name)
-            self.send_command("end_track", track="catalog.json")
-            self.send_command("retract")
-
 
 def format_moq_command(endpoint, arguments, target="", broadcast=BROADCAST):
     """Return a command line of the stock `moq`. `target` is the URL's path and query."""
@@ -402,10 +391,6 @@ class Exporter:
 
     def get_indexes(self, source):
         return [source[frame] for frame in extract_frames(bytes(self.stream)) if frame in source]
-
-    def get_longest_silence_s(self):
-        times = [*self.write_times, get_time_s()]
-        return max((later - earlier for earlier, later in zip(times, times[1:])), default=float("inf"))
 
 
 def format_ranges(numbers):

@@ -39,12 +39,6 @@ def enter_namespaces():
     run_command("ip link set lo up")
 
 
-def set_packet_filter(*rules):
-    """Replace the nftables input rules of this namespace."""
-    text = "flush ruleset\ntable inet faults {\nchain input {\ntype filter hook input priority 0;\n%s\n}\n}\n"
-    subprocess.run(["nft", "-f", "-"], input=text % "\n".join(rules), text=True, check=True)
-
-
 def get_port(endpoint):
     return int(endpoint.address.rsplit(":", 1)[1])
 
@@ -155,8 +149,3 @@ def add_peer(mesh, name, host, cost=10):
     dialler, listener = map(mesh.get_relay, name)
     dialler.peer_costs[make_endpoint(host, listener).address] = cost
     mesh.links[name] = None
-
-
-def print_log(mesh, name, line_count=6):
-    for line in (mesh.directory / f"{name}.log").read_text().splitlines()[-line_count:]:
-        print(f"{name}: {line[:260]}")

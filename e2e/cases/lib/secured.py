@@ -1,12 +1,9 @@
 """Credentials and gateways for a `common.Mesh`."""
 
-import json
 import signal
 import subprocess
-import time
 
-from common import BINARY, HTTP, start_thread, wait_until
-from moq_lite import Session
+from common import BINARY, HTTP, wait_until
 
 
 def write_file(mesh, name, text):
@@ -44,21 +41,3 @@ class Gateway:
 
     def reload_files(self):
         self.process.send_signal(signal.SIGHUP)
-
-
-class Encoder(Session):
-    """Publishes a catalog and the track `video`, which has one numbered frame in each group."""
-
-    def __init__(self, address, broadcast, target="/", label=b"", fps=20):
-        super().__init__(address, target, broadcasts=[broadcast])
-        self.served_names, self.frame_count = {"catalog.json", "video"}, 0
-        start_thread(self.write_frames, broadcast, label, fps)
-
-    def write_frames(self, broadcast, label, fps):
-        catalog, catalog_id = json.dumps({"video": {"renditions": {"video": {}}}}), None
-        while not self.close_reason:
-            if self.requests.get((broadcast, "catalog.json")) != catalog_id:
-                catalog_id = self.requests[broadcast, "catalog.json"]
-                self.write_group(broadcast, "catalog.json", 0, [catalog])
-            self.frame_count += self.write_group(broadcast, "video", self.frame_count, [label + b"%d" % self.frame_count])
-            time.sleep(1 / fps)
