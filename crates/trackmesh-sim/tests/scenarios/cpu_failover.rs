@@ -107,8 +107,10 @@ fn measure_longest_silence(simulation: &Simulation) -> Duration {
 
 #[test]
 fn hub_crash_loop_loses_no_track_at_an_edge_that_is_short_of_cpu() {
-    run_cases([70.0], |simulation, &cost_factor| {
-        simulation.world.pin_sessions();
+    run_cases(iproduct!(list_pinning_cases(), [70.0]), |simulation, &(is_pinned, cost_factor)| {
+        if is_pinned {
+            simulation.world.pin_sessions();
+        }
         let Mesh { relays: [hub, ..], subscriber, .. } =
             start_mesh(simulation, &["/league"], [1.0, 1.0, cost_factor], 0)?;
         simulation.observations.clear();
@@ -116,7 +118,11 @@ fn hub_crash_loop_loses_no_track_at_an_edge_that_is_short_of_cpu() {
         simulation.run_for(OBSERVATION_DURATION)?;
         check_no_track_is_lost(simulation, subscriber)?;
         // With a separate `OVERDUE` for each stalled track, the edge has CPU for about 12,000 frames.
-        check_at_most("required frames", 30_000, count_frames(simulation, subscriber))
+        check_at_most(
+            "required frames",
+            if is_pinned { 30_000 } else { 1 },
+            count_frames(simulation, subscriber),
+        )
     });
 }
 

@@ -45,3 +45,9 @@ pub fn check_at_most<T: PartialOrd + Debug>(name: &str, actual: T, bound: T) -> 
 pub fn print_maximum<T: Ord + Debug>(name: &str, values: impl IntoIterator<Item = T>) {
     values.into_iter().max().inspect(|maximum| println!("{name}: at most {maximum:?}"));
 }
+
+/// Lists the values of `is_pinned` for a test with a bound on throughput. With workers, it also runs with the random moves
+/// between threads, each of which costs a write, and then omits only that bound.
+pub fn list_pinning_cases() -> Vec<bool> {
+    if trackmesh_sim::World::new(0).count_workers() > 0 { vec![true, false] } else { vec![true] }
+}

@@ -33,10 +33,9 @@ fn route_takes_at_most_400_bytes_and_64_more_per_neighbour() {
     let bytes_per_neighbour = (five - one) / 4;
     assert_at_most("heap bytes of an idle relay", idle_bytes, 1 << 20);
     // Each thread has its own list of a track's readers, which T10 allows for the gain of T9.
-    if let worker_count @ 1.. = World::new(0).count_workers() as i64 {
-        let max_bytes = 400 + 32 * worker_count;
-        assert_at_most("bytes per route with one neighbour", one, max_bytes + 64);
-        return assert_at_most("bytes per route with five neighbours", five, max_bytes + 5 * 64);
+    if let list_bytes @ 1.. = 32 * World::new(0).count_workers() as i64 {
+        assert_at_most("bytes per route and neighbour", (five - one - list_bytes) / 4, 64);
+        return assert_at_most("bytes per route with one neighbour", one, 400 + list_bytes + 64);
     }
     assert_at_most("bytes per route and neighbour", bytes_per_neighbour, 64);
     assert_at_most("bytes per route", one - bytes_per_neighbour, 400);

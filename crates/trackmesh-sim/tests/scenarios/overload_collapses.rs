@@ -21,10 +21,12 @@ fn hub_keeps_its_throughput_at_up_to_four_times_its_capacity() {
     const VIEWER_COUNT: usize = 16;
     const MATCH_COUNT: usize = 8;
     const TRACKS_PER_MATCH: usize = 16;
-    let cases = iproduct!([3, MATCH_COUNT], [[80, 160, 240, 320], [200; 4]]);
-    run_cases(cases, |simulation, &(peak_match_count, frame_sizes)| {
+    let cases = iproduct!(list_pinning_cases(), [3, MATCH_COUNT], [[80, 160, 240, 320], [200; 4]]);
+    run_cases(cases, |simulation, &(is_pinned, peak_match_count, frame_sizes)| {
         let world = &mut simulation.world;
-        world.pin_sessions();
+        if is_pinned {
+            world.pin_sessions();
+        }
         let hub = world.add_relay("hub");
         world.add_host(HostConfig { core_count: 1, cost_factor: 45.0 }, &[hub]);
         let viewers: [_; VIEWER_COUNT] =
@@ -61,7 +63,9 @@ fn hub_keeps_its_throughput_at_up_to_four_times_its_capacity() {
         simulation.observations.clear();
         let frame_rate = measure_frame_rate(simulation, hub, seconds(7))?;
         let priority_delay = get_max_delay(simulation, viewers[0], priority_track);
-        check_at_most("share of the capacity that is lost", 1.0 - frame_rate / capacity, 0.05)?;
+        if is_pinned {
+            check_at_most("share of the capacity that is lost", 1.0 - frame_rate / capacity, 0.05)?;
+        }
         check_at_most("delay of the track with priority", priority_delay, seconds(1))?;
 
         request_matches(simulation, 1);
