@@ -64,6 +64,7 @@ Seed 20128 has 7 duplicate frames after a pause between two origins, only with w
 
 ## Scenarios with workers
 
+[section-schedule.md](section-schedule.md#scenarios-with-workers) has the causes that were found later.
 With `SIM_WORKERS=2`, one in 16 sections moves a random session, which is far more often than in a real relay. In the last runs, 5 of 674 short scenarios and 12 of 115 long ones then failed. None is in CI in that form.
 
 | Tests | Why |

@@ -1,6 +1,7 @@
 # Running the workers on threads
 
 [worker-responders.md](worker-responders.md) divides the state machine into a core and workers. This entry is about their driver: the lock, the schedule of the exclusive sections, and the balance of the sessions.
+[section-schedule.md](section-schedule.md) has since replaced its requests, moves and start rule.
 
 ## Problem
 
