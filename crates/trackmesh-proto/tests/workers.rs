@@ -290,17 +290,24 @@ fn large_session_moves_in_slices_and_keeps_the_edits_between_them() {
     assert!(!relay.run_section(|core, now| core.try_move_session(now, subscriber, None)));
     relay.handle_input(subscriber, &encode_edit(2 + PREFIX_COUNT, &["/track-0"], &["/track-1"]));
     assert_eq!(relay.read_output(subscriber).record_count, 1);
-    for target in [None, Some(relay.worker.get_id())] {
+    let finish_move = |relay: &mut TestRelay, target| {
         let mut call_count = 1;
         while !relay.run_section(|core, now| core.try_move_session(now, subscriber, target)) {
-            run_timers(&mut relay);
+            run_timers(relay);
             call_count += 1;
         }
         assert!((3..10).contains(&call_count), "the move to {target:?} took {call_count} calls");
-        run_timers(&mut relay);
-    }
+        run_timers(relay);
+    };
+    finish_move(&mut relay, None);
+    relay.handle_input(relay.publisher, &encode_group(1, 1));
+    let mut bytes = Vec::new();
+    relay.run_section(|core, now| core.poll_output(now, subscriber, &mut bytes, MAX_BATCH_BYTES));
+    assert_eq!(bytes.len() / FRAME_BYTES, 1, "the core has the cursor that the edit has added");
+    let worker = relay.worker.get_id();
+    finish_move(&mut relay, Some(worker));
 
-    let input = [encode_group(0, 1), encode_group(0, 2), encode_group(1, 1), encode_announce(2, 0..0)];
+    let input = [encode_group(0, 1), encode_group(0, 2), encode_group(1, 2)];
     relay.handle_input(relay.publisher, &input.concat());
     relay.run_section(|_, _| {});
     assert_eq!(relay.read_output(subscriber).record_count, 1);
