@@ -25,6 +25,7 @@ Each entry has one decision: its problem, the options with their numbers, and th
 - [Responders on workers](worker-responders.md)
 - [Running the workers on threads](worker-threads.md)
 - [Scheduling the exclusive sections](section-schedule.md)
+- [A hub under a crowd, and the cost of its frames](hub-throughput.md)
 - [Logs that other threads read without a lock](shared-logs.md)
 - [Ingest in batches, and in two phases](ingest.md)
 - [Live records are pulled at the flush, from one shared ring](pulled-records.md)

@@ -51,3 +51,5 @@ An access waits while its 2 MiB are copied. Black-screen p99 was 4.75 to 9.25 ms
 On a quiet 32-core EPYC virtual machine, conversions took 12% of the relays' samples in `match-night --relays 200 --tracks 30000`, and joins waited for them.
 One run with them had a black-screen p99 of 238 ms and a schedule lag p99 of 279 ms; one without had 11 and 3 ms. That is probably the unexplained 60 ms of [an earlier run](where-the-time-goes.md).
 A relay now converts only while it uses three quarters of a core. The replayer no longer does, which costs it about 4% in a cup final.
+
+The conversion was later [removed](hub-throughput.md#why-there-were-two-states), because a crowd started it.
