@@ -30,6 +30,7 @@ struct Scope {
     root: PathOwned,
     /// The subtrees that are granted, at or below `root`.
     prefixes: Vec<PathOwned>,
+    includes_hidden: bool,
 }
 
 #[derive(Clone, Default)]
@@ -133,11 +134,11 @@ impl Listings {
     }
 
     /// Returns the listing of all that `origin` has. Each of its patterns must be a subtree.
-    pub(crate) fn open_listing(&self, origin: &origin::Consumer) -> Arc<Listing> {
+    pub(crate) fn open_listing(&self, origin: &origin::Consumer, includes_hidden: bool) -> Arc<Listing> {
         let root = origin.root().to_owned();
         let prefixes = origin.allowed().iter().map(|pattern| root.join(pattern.head())).collect();
         let (scope, Table { routes, listings, scopes }) =
-            (Arc::new(Scope { root, prefixes }), &mut *self.0.lock());
+            (Arc::new(Scope { root, prefixes, includes_hidden }), &mut *self.0.lock());
         if let Some(listing) = listings.get(&scope).and_then(|(listing, _)| listing.upgrade()) {
             return listing;
         }
@@ -175,7 +176,7 @@ impl Scope {
         };
         let mut rests = self.prefixes.iter().filter_map(|prefix| name.strip_prefix(prefix));
         let is_hidden = rests.any(|rest| rest.parts().any(|part| part.starts_with('.')));
-        (!is_hidden).then(|| (suffix.to_owned(), routes.get(name.as_str()).cloned()))
+        (self.includes_hidden || !is_hidden).then(|| (suffix.to_owned(), routes.get(name.as_str()).cloned()))
     }
 }
 
@@ -273,7 +274,7 @@ mod tests {
                 Patterns::from_iter(prefixes.iter().map(|prefix| Pattern::subtree(prefix).unwrap()));
             origin.consume().scope(root, &patterns).unwrap()
         });
-        let old_listings = views.each_ref().map(|view| listings.open_listing(view));
+        let old_listings = views.each_ref().map(|view| listings.open_listing(view, false));
         let mut routes = HashMap::new();
         for step in 1..100 {
             let (name, hop) = (NAMES[step * step % 31 % NAMES.len()], Hop::new(step as u64).unwrap());
@@ -290,7 +291,7 @@ mod tests {
                 }
                 let copy = Listings::default();
                 copy.0.lock().routes = listings.0.lock().routes.clone();
-                for listing in [old_listing, &copy.open_listing(view)] {
+                for listing in [old_listing, &copy.open_listing(view, false)] {
                     let state = listing.state.borrow();
                     let actual = state.entries.values().map(|entry| (entry.suffix.clone(), entry.hops[0]));
                     assert_eq!(BTreeMap::from_iter(actual), expected, "step {step}, root {}", view.root());

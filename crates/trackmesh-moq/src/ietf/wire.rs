@@ -8,6 +8,8 @@ const NAMESPACE: u8 = 0x08;
 const NAMESPACE_DONE: u8 = 0x0e;
 /// A parameter of the cluster extension.
 const HOP_PATH: u64 = 0x40b57;
+/// A parameter that also requests the names with a segment that begins with a dot. The moq crates always send it.
+const HIDDEN: u64 = 0x40b5e;
 /// Of the types of unidirectional streams that fit in one byte, those of subgroups have this bit.
 const SUBGROUP_TYPE_BIT: u64 = 0x10;
 
@@ -18,8 +20,11 @@ pub(crate) struct Draft(u64);
 /// The first message of a stream that a client has opened.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Request {
-    /// `SUBSCRIBE_NAMESPACE` with this prefix, no parameter and no escaped character.
-    Namespaces(PathOwned),
+    /// `SUBSCRIBE_NAMESPACE` with no escaped character, and no parameter but the one for hidden names.
+    Namespaces {
+        prefix: PathOwned,
+        includes_hidden: bool,
+    },
     Other,
 }
 
@@ -91,10 +96,10 @@ impl Draft {
             return Some(Request::Other);
         }
         let length = input.try_get_u16().ok()?.into();
-        Some(self.decode_prefix(input.split_off(..length)?).map_or(Request::Other, Request::Namespaces))
+        Some(self.decode_namespace_request(input.split_off(..length)?).unwrap_or(Request::Other))
     }
 
-    fn decode_prefix(self, mut body: &[u8]) -> Option<PathOwned> {
+    fn decode_namespace_request(self, mut body: &[u8]) -> Option<Request> {
         let _request_id = self.read_integer(&mut body)?;
         let _required_request_id_delta = if self.0 == 17 { self.read_integer(&mut body)? } else { 0 };
         let field_count = self.read_integer(&mut body).filter(|count| *count <= Path::MAX_PARTS as u64)?;
@@ -106,7 +111,13 @@ impl Draft {
         });
         let prefix = fields.collect::<Option<Vec<_>>>()?.join("/");
         let _options = if self.0 == 17 { self.read_integer(&mut body)? } else { 0 };
-        (body == [0]).then(|| Path::new(&prefix).into_owned())
+        let includes_hidden = match [(); 3].map(|()| self.read_integer(&mut body)) {
+            [Some(0), None, None] => false,
+            [Some(1), Some(HIDDEN), Some(value @ 0..=1)] => value == 1,
+            _ => return None,
+        };
+        body.is_empty()
+            .then(|| Request::Namespaces { prefix: Path::new(&prefix).into_owned(), includes_hidden })
     }
 
     pub(crate) fn encode_request_ok() -> Vec<u8> {
@@ -147,10 +158,11 @@ mod tests {
 
     #[test]
     fn decodes_only_a_plain_request_for_namespaces() {
-        let listing = || Request::Namespaces(Path::new("a/bc"));
+        let listing = |includes_hidden| Request::Namespaces { prefix: Path::new("a/bc"), includes_hidden };
         for (draft, message_type, body, expected) in [
-            (17, 0x11, &b"\x02\0\x02\x01a\x02bc\x01\0"[..], listing()),
-            (22, 0x50, b"\x02\x02\x01a\x02bc\0", listing()),
+            (17, 0x11, &b"\x02\0\x02\x01a\x02bc\x01\0"[..], listing(false)),
+            (22, 0x50, b"\x02\x02\x01a\x02bc\0", listing(false)),
+            (22, 0x50, b"\x02\x02\x01a\x02bc\x01\xc4\x0b\x5e\x01", listing(true)),
             (22, 0x50, b"\x02\x02\x01a\x02b/\0", Request::Other),
             (22, 0x50, b"\x02\0\x01\x03\0", Request::Other),
         ] {

@@ -61,7 +61,7 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S>
             writer.write_all(&draft.encode_header(origin.hop(), std::iter::empty())).await.ok()?;
             return std::future::pending().await;
         };
-        let listing = self.viewer.listings.open_listing(&origin);
+        let listing = self.viewer.listings.open_listing(&origin, false);
         let mut changes = listing.watch_changes();
         let Snapshot { messages, serials, mut change_index } =
             listing.get_snapshot(Format::Lite(draft.get_number()), |entries| {

@@ -159,3 +159,31 @@ async fn client_that_announces_what_it_views_at_another_gateway_is_no_encoder_of
         expect_group(&mut track, 1, "next").await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn each_moq_transport_draft_lists_a_broadcast_until_its_retraction() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let encoder = gateway.connect_client();
+    let (first_camera, mut viewers) = (encoder.publish_camera("match/cam-1"), Vec::new());
+    for draft in 16..=22 {
+        let viewer = gateway.connect_with_version("http", "/", &format!("moq-transport-{draft}"));
+        viewer.wait_for_announcement("match/cam-1").await;
+        viewers.push(viewer);
+    }
+
+    let _second_camera = encoder.publish_camera("match/cam-2");
+    for viewer in &viewers {
+        viewer.wait_for_announcement("match/cam-2").await;
+    }
+    drop(first_camera);
+
+    for viewer in &viewers {
+        await_with_timeout("the retraction", async {
+            while viewer.viewed.request_broadcast("match/cam-1").await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        })
+        .await;
+    }
+}
