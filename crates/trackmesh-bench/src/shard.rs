@@ -30,8 +30,9 @@ use crate::progress::Progress;
 use crate::usage::UsageSampler;
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
-/// A larger audience gets more threads than half of the cores. Each further thread makes every read dearer.
-const SUBSCRIBERS_PER_THREAD: usize = 2_000;
+/// A larger audience gets more threads than half of the cores. More threads make each read dearer, and
+/// fewer saturate at a goal (`journal/subscriber-groups.md`).
+const SUBSCRIBERS_PER_THREAD: usize = 1_500;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Micros = 2 * SECOND;
 const AGREEMENT_INTERVAL: Micros = 300 * MILLISECOND;

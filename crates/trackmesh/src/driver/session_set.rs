@@ -52,6 +52,10 @@ impl<X: Reactor> SessionSet<X> {
         self.sessions.len()
     }
 
+    pub fn iter_sockets(&self) -> impl Iterator<Item = &X::Socket> {
+        self.sessions.iter().map(|session| session.connection.get_socket())
+    }
+
     pub fn find_socket(&self, target: usize) -> Option<&X::Socket> {
         Some(self.sessions.iter().find(|session| session.target == target)?.connection.get_socket())
     }

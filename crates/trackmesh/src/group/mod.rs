@@ -1,6 +1,7 @@
 //! Thousands of subscribers on one thread, with one poller and no task (`journal/subscriber-groups.md`).
 
 mod deadlines;
+mod joins;
 mod reactor;
 
 use std::io;
@@ -15,13 +16,14 @@ use trackmesh_client_core::{PrefetchList, SubscriberCore, Timestamp, prefetch};
 use trackmesh_transport::read_clock;
 
 use self::deadlines::Deadlines;
+use self::joins::Joins;
 use self::reactor::{GroupSignals, MemberReactor, MemberWaker, WAKER_TOKEN, split_token};
 use crate::driver::Reconnector;
 use crate::event_queue::EventQueue;
 use crate::{ClientOptions, Error, Event, Notification, SubscriberHandle};
 
-/// Bounds the reads, and the timers, that precede the next edit: about 1 ms of each.
-const MAX_ROUND_LENGTH: usize = 128;
+/// Bounds the reads, and the timers, that precede the next edit or its answer: about 1 ms of each.
+const MAX_ROUND_LENGTH: usize = 48;
 /// A join takes this many steps. A member that has more work continues after the others.
 const MAX_CONSECUTIVE_STEPS: usize = 4;
 const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -102,6 +104,7 @@ impl GroupWaker {
 pub struct SubscriberGroup<M> {
     members: Slab<Box<Member<M>>>,
     deadlines: Deadlines,
+    joins: Joins,
     poll: Poll,
     events: Events,
     signals: Arc<GroupSignals>,
@@ -126,9 +129,9 @@ impl<M: GroupMember> SubscriberGroup<M> {
         let (registry, waker) =
             (poll.registry().try_clone()?, mio::Waker::new(poll.registry(), WAKER_TOKEN)?);
         let signals = Arc::new(GroupSignals { registry, waker, woken: Default::default() });
-        let (members, deadlines, due_indexes, notifications) = Default::default();
+        let (members, deadlines, joins, due_indexes, notifications) = Default::default();
         let events = Events::with_capacity(MAX_ROUND_LENGTH);
-        Ok(Self { members, deadlines, poll, events, signals, due_indexes, notifications, runtime })
+        Ok(Self { members, deadlines, joins, poll, events, signals, due_indexes, notifications, runtime })
     }
 
     /// Adds a subscriber with an empty interest set, which dials `relays` (`HOST:PORT`) in order from the next round.
@@ -188,6 +191,15 @@ impl<M: GroupMember> SubscriberGroup<M> {
         let runtime = self.runtime.clone();
         let _guard = runtime.enter();
         let mut indexes = std::mem::take(&mut self.due_indexes);
+        let has_more_events = self.events.iter().count() == MAX_ROUND_LENGTH;
+        self.joins.add_members(read_clock(), &indexes);
+        // The poller reports sockets in the order of their input, so an answer would wait behind all running tracks.
+        for index in self.joins.iter_members().filter(|_| has_more_events) {
+            if let Some(member) = self.members.get(index) {
+                member.driver.sessions.iter_sockets().for_each(|socket| socket.assume_readable());
+                indexes.push(index);
+            }
+        }
         let events = self.events.iter().filter(|event| event.token() != WAKER_TOKEN);
         let targets = events.map(|event| (split_token(event.token()), event));
         // Setting the readiness would otherwise miss once for each member, in sequence.
@@ -202,7 +214,6 @@ impl<M: GroupMember> SubscriberGroup<M> {
                 indexes.push(index);
             }
         }
-        let has_more_events = self.events.iter().count() == MAX_ROUND_LENGTH;
         self.run_members(shared, &indexes);
 
         indexes.clear();
@@ -258,6 +269,13 @@ impl<M: GroupMember> SubscriberGroup<M> {
                 application.handle_connected(shared);
             }
             if !self.notifications.is_empty() {
+                if self
+                    .notifications
+                    .iter()
+                    .any(|item| matches!(item, Notification::Event(Event::Synced { .. })))
+                {
+                    self.joins.remove_member(index);
+                }
                 application.handle_notifications(shared, &mut self.notifications);
                 self.notifications.clear();
                 application.list_hot_memory(&mut driver.sessions.hot_memory);

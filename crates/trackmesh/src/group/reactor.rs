@@ -111,6 +111,11 @@ pub(super) struct MemberSocket {
 }
 
 impl MemberSocket {
+    /// Makes the next step read it, before the poller has reported any input.
+    pub fn assume_readable(&self) {
+        self.is_readable.set(true);
+    }
+
     pub fn handle_event(&self, event: &Event) {
         let is_closed = event.is_read_closed() || event.is_error();
         self.is_closed.update(|was_closed| was_closed || is_closed);
