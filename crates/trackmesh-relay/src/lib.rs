@@ -13,6 +13,7 @@ mod acceptor;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod allocator;
 mod block_reserve;
+mod close_order;
 mod config;
 mod diagnostics;
 mod dialler;

@@ -7,9 +7,11 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use trackmesh_admin::links::Loss;
+use trackmesh_proto::wire::{Message, SessionMessage};
 use trackmesh_proto::{CloseCode, CloseReason, Endpoint, PeerKind, SessionId, SessionOptions, TokenIdentity};
 use trackmesh_service::log_limited;
 
+use crate::close_order::move_to_early_descriptor;
 use crate::handshake::PeerIdentity;
 use crate::io::{ClosedSession, Connection, EstablishedSession, OpenSession};
 use crate::relay::Relay;
@@ -39,6 +41,16 @@ impl Session {
         options: SessionOptions,
         address: String,
     ) -> Self {
+        let is_subscriber = matches!(
+            Message::decode(&input),
+            Ok(Some((Message::Session(SessionMessage::Hello(hello)), _))) if hello.kind == PeerKind::Subscriber
+        );
+        let connection = match is_subscriber {
+            true => connection,
+            false => connection
+                .convert_socket(move_to_early_descriptor)
+                .expect("a failed move keeps the descriptor"),
+        };
         let options = SessionOptions { credential: identity.credential.clone(), ..options };
         let connection_guard = relay.open_connections.subscribe();
         let open = relay.driver.open_session(connection, input, options).await;

@@ -1,0 +1,3 @@
+# A site fails at a goal
+
+Measurements follow.
