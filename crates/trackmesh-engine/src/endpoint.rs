@@ -142,6 +142,8 @@ pub enum SessionEvent {
         is_remote: bool,
         /// Whether the client was not using the session (L5).
         is_standby: bool,
+        /// Whether the peer had requested the heartbeat intervals of a relay with over 1,024 sessions (L1).
+        is_peer_crowded: bool,
         final_output: Vec<u8>,
     },
     /// The neighbour on `session` has a new certificate. The driver checks `proof`.

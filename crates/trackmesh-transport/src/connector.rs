@@ -106,6 +106,11 @@ impl<S> Connector<S> {
         self.policy.handle_established(self.read_clock(), target);
     }
 
+    /// See [`DialPolicy::set_crowded`].
+    pub fn set_crowded(&mut self, target: usize, is_crowded: bool) {
+        self.policy.set_crowded(target, is_crowded);
+    }
+
     /// See [`DialPolicy::handle_session_closed`].
     pub fn handle_session_closed(&mut self, target: usize, reason: &CloseReason, is_standby: bool) {
         self.attempts.insert(target, Attempt::Failed(io::Error::other(reason.clone())));

@@ -15,6 +15,9 @@ pub const RELAY_CLOSED_PORT_CEILING: Duration = Duration::from_millis(50);
 /// How long those ceilings apply in one outage: the longest break that loses nothing.
 const MAX_CLOSED_PORT_WAIT: Duration = Duration::from_secs(5);
 
+/// The ceiling for a crowded relay while another has a session. Its clients' handshakes are spread over this time.
+const CROWDED_RELAY_CEILING: Duration = Duration::from_secs(4);
+
 /// Capped exponential backoff, with jitter from the first retry.
 #[derive(Debug)]
 pub struct Backoff {
@@ -45,6 +48,11 @@ impl Backoff {
     /// Lengthens the next delay to the longest.
     pub fn postpone_dial(&mut self) {
         self.ceiling = MAX_REDIAL_DELAY;
+    }
+
+    /// Returns the delay before a dial to a crowded relay that would only be a standby.
+    pub fn draw_crowded_delay(&mut self) -> Duration {
+        CROWDED_RELAY_CEILING.mul_f64(0.25 + 0.75 * self.rng.f64())
     }
 
     /// Returns the delay before the next dial. `session_duration` is zero after a failed dial.

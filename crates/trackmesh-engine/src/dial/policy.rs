@@ -50,8 +50,9 @@ struct Target {
     backoff: Backoff,
     /// Until when it counts as a relay that accepts this client, although its established session has closed.
     accepts_until: Timestamp,
-    /// Whether its last attempt found a closed port while another target had a session.
+    /// Whether its next attempt is late because another target had a session.
     is_postponed: bool,
+    is_crowded: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -120,6 +121,28 @@ impl DialPolicy {
         }
         self.actions.extend(self.may_redial.then_some(DialAction::ReportFailure));
         self.start_backoff(now, target, Duration::ZERO, None);
+        self.postpone_crowded_target(now, target);
+    }
+
+    /// The dials of a crowded relay's clients would compete with their failover, and their handshakes with each other.
+    fn postpone_crowded_target(&mut self, now: Timestamp, target: usize) {
+        let has_other_session = self.has_established_session();
+        if let Target {
+            state: TargetState::BackingOff { deadline, .. },
+            backoff,
+            is_postponed,
+            is_crowded: true,
+            ..
+        } = &mut self.targets[target]
+            && has_other_session
+        {
+            (*deadline, *is_postponed) = (now + backoff.draw_crowded_delay(), true);
+        }
+    }
+
+    /// Records whether `target` had thousands of clients. It precedes [`Self::handle_session_closed`] of an established session.
+    pub fn set_crowded(&mut self, target: usize, is_crowded: bool) {
+        self.targets[target].is_crowded = is_crowded;
     }
 
     /// Records that the session with `target` has closed with `reason`.
@@ -165,12 +188,18 @@ impl DialPolicy {
                 .then_some(DialAction::ReportFailure),
         );
         self.start_backoff(now, target, now.duration_since(opened_at), precondition);
+        let has_other_session = self.has_established_session();
         match (reason.retry_after, &mut self.targets[target].state) {
             (Some(delay), TargetState::BackingOff { deadline, .. }) => {
                 *deadline = now + delay.min(MAX_RETRY_AFTER)
             }
-            (None, _) if is_established && !is_standby => self.cancel_retry_delays(now),
+            (None, _) if is_established && !(is_standby && has_other_session) => {
+                self.cancel_retry_delays(now)
+            }
             _ => {}
+        }
+        if reason.retry_after.is_none() {
+            self.postpone_crowded_target(now, target);
         }
     }
 
@@ -234,6 +263,7 @@ impl DialPolicy {
             backoff: Backoff::new(seed ^ index, ceiling),
             accepts_until: Timestamp::ZERO,
             is_postponed: false,
+            is_crowded: false,
         };
         let targets = (0..target_count as u64).map(create_target).collect();
         let (next_start_at, is_stopped, actions) = Default::default();

@@ -235,3 +235,28 @@ fn refusal_by_a_fallback_awaits_the_first_attempt_on_an_earlier_relay() {
     let expected = (5_000, DialAction::Stop(StopReason::Refused(CloseReason::new(code, ""))));
     assert_eq!(driver.actions.last(), Some(&expected));
 }
+
+#[test]
+fn redials_a_crowded_relay_late_only_while_another_has_a_session() {
+    let list_dial_times = |driver: &Driver| {
+        let dials =
+            driver.actions.iter().filter(|(_, action)| matches!(action, DialAction::Connect { target: 0 }));
+        Vec::from_iter(dials.map(|(time_ms, _)| *time_ms))
+    };
+    let mut driver = Driver::for_client(&[Open, Open]);
+    driver.run_for(1_000);
+    driver.hosts = vec![Closed, Closed];
+
+    driver.policy.set_crowded(0, true);
+    driver.close_session(0, CloseCode::ConnectionLost);
+    driver.run_for(20_000);
+
+    let times_ms = [vec![0], list_dial_times(&driver)].concat();
+    assert!(times_ms.len() > 5, "{times_ms:?}");
+    assert!(times_ms.windows(2).all(|pair| (1_000..=4_001).contains(&(pair[1] - pair[0]))), "{times_ms:?}");
+
+    driver.close_session(1, CloseCode::ConnectionLost);
+    driver.run_for(3_000);
+
+    assert!(list_dial_times(&driver).len() >= 3, "{:?}", driver.actions);
+}

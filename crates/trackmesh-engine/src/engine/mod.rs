@@ -203,6 +203,7 @@ impl<R: Role> Engine<R> {
             reason,
             is_remote,
             is_standby: session.is_standby,
+            is_peer_crowded: session.heartbeats.is_peer_crowded(&self.node.context.timers),
             final_output,
         });
     }

@@ -122,6 +122,13 @@ impl Heartbeats {
         if is_doubled { doubled_interval } else { interval }
     }
 
+    /// Returns whether the peer has requested a doubled interval.
+    pub fn is_peer_crowded(&self, timers: &Timers) -> bool {
+        [HeartbeatNeed::Cleanup, HeartbeatNeed::Idle]
+            .iter()
+            .any(|need| self.peer_request == 2 * need.to_interval(timers))
+    }
+
     pub fn set_local_request(&mut self, interval: Duration) {
         self.is_ping_due |= interval < self.local_request;
         (self.local_request, self.is_request_due) = (interval, true);

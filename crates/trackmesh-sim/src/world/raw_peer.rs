@@ -38,6 +38,7 @@ impl Endpoint for RawPeer {
             reason,
             is_remote: false,
             is_standby: false,
+            is_peer_crowded: false,
             final_output,
         });
     }

@@ -95,7 +95,16 @@ impl<R: Role, X: Reactor> Reconnector<R, X> {
                 state.has_connected = true;
                 self.shared.unlock_and_wake_application(state);
             }
-            TaskEvent::Step(StepEvent::Closed { target, reason, was_established, is_standby }) => {
+            TaskEvent::Step(StepEvent::Closed {
+                target,
+                reason,
+                was_established,
+                is_standby,
+                is_peer_crowded,
+            }) => {
+                if was_established {
+                    self.connector.set_crowded(target, is_peer_crowded);
+                }
                 self.handle_close(target, reason, was_established, is_standby)
             }
             TaskEvent::Step(StepEvent::CloseRequested) => return Err(Error::Closed),

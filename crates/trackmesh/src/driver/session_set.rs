@@ -32,8 +32,16 @@ pub(crate) struct SessionSet<X: Reactor> {
 }
 
 pub(super) enum StepEvent {
-    Established { target: usize },
-    Closed { target: usize, reason: CloseReason, was_established: bool, is_standby: bool },
+    Established {
+        target: usize,
+    },
+    Closed {
+        target: usize,
+        reason: CloseReason,
+        was_established: bool,
+        is_standby: bool,
+        is_peer_crowded: bool,
+    },
     CloseRequested,
 }
 
@@ -170,13 +178,27 @@ impl<X: Reactor> SessionSet<X> {
             SessionEvent::Established { session, .. } => {
                 StepEvent::Established { target: self.sessions[self.get_index(session)].target }
             }
-            SessionEvent::Closed { session: id, peer, reason, is_standby, final_output, .. } => {
+            SessionEvent::Closed {
+                session: id,
+                peer,
+                reason,
+                is_standby,
+                is_peer_crowded,
+                final_output,
+                ..
+            } => {
                 state.writable.retain(|writable_id| *writable_id != id);
                 let session = self.sessions.remove(self.get_index(id));
                 let target = session.target;
                 while self.shutdowns.try_join_next().is_some() {}
                 self.shutdowns.spawn(session.shut_down(final_output));
-                StepEvent::Closed { target, reason, was_established: !peer.is_empty(), is_standby }
+                StepEvent::Closed {
+                    target,
+                    reason,
+                    was_established: !peer.is_empty(),
+                    is_standby,
+                    is_peer_crowded,
+                }
             }
             SessionEvent::TokenRefused { peer, reason, .. } => {
                 tracing::warn!(relay = peer, %reason, "the renewed token was refused; keeping the previous token");
