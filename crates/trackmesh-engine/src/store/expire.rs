@@ -106,11 +106,13 @@ impl TrackStore {
         id: TrackId,
         max_age: Duration,
     ) {
-        let selection = Selection::OlderThan(max_age);
+        let (selection, evicted_write) = (Selection::OlderThan(max_age), self.evictor.newest_evicted_write);
         if self[id].tier == Some(Tier::ClosedGroups)
             && self.evict_segments(context, readers, id, Protection::UnreadRecords, selection) > 0
         {
             self.tracks[id.index()].eviction = Some(Eviction::Budget);
+            // The cache is not too small, so this is no shortfall.
+            self.evictor.newest_evicted_write = evicted_write;
         }
     }
 

@@ -147,6 +147,10 @@ fn short_caches_of_other_relays_lose_nothing_in_a_break() {
             origin_bytes / 2,
         )?;
 
+        let shortfall =
+            simulation.world.get_relay(mesh.edges[0]).find_cache_shortfall(simulation.world.now());
+        ensure!(shortfall.is_none(), "the edge blames `cache_bytes`: {shortfall:?}");
+
         simulation.begin_faults();
         simulation.world.cut_link(mesh.viewer, mesh.edges[0]);
         simulation.run_for(seconds(break_seconds))?;
