@@ -56,7 +56,7 @@ The meshes of T2, T9, T11, T17 and T18 lack one of the two, and a cached join th
 | Other origins' records are kept for 2 s | Page faults 490 to 273; 414 to 127; 281 to 87. Largest RSS 90 to 50 MiB. | 90 relays with 14 hubs, together with the next row |
 | One order of hubs for each edge; markers on links share a write | Edge wake-ups 250 to 229, hub writes 355 to 300 | The same runs. The two were not separated. |
 | One heartbeat a second from subscribers | An edge's wake-ups 209 to 185 | Two builds, with other changes between them |
-| A thread that touches the pages of the next blocks | Not measurable here, where a fault costs a tenth as much | |
+| A thread that touches the pages of the next blocks | Not measurable here, where a fault costs a tenth as much. On the 250 hosts it took 6% of the relays' samples off their protocol threads. | A profile of `origins` |
 
 - **The first hop must do the batching.** A relay copies chunks as they arrived, so three frames that the publisher sends as one chunk are one visit to the track at each of six hops. Only the relay knows that it is loaded, hence `BATCHING`.
 - **Cores wrote most often.** With 35 links they counted as small, so each group start left within 4 ms, and a link between cores always has one.
@@ -82,6 +82,8 @@ All changes together, in three alternating runs of the model trace at `98d39661`
 | Not waking an edge for hubs whose input can wait | Not built. Of 229 wake-ups it would save about 65, which is 5% of all CPU time, and `CLOCK` would count the wait as a link's delay. |
 | `M_TOP_PAD`, against an edge's 113 `mprotect` calls a second | Within the noise. With transparent huge pages always on, it would cost an idle relay 2 MiB. |
 | Cutting the opening's routing flood | **A wrong guess.** The hosts sent 7.2 million segments in second 0 and 2.3 million in second 1, and the first join is at 2.05 s. The worst second is the first goal, on cold memory. The flood is about 1% of the run's CPU time. |
+
+[At full size](full-size-runs.md#results-at-d726be91), batching took `full` from 6,223 to 5,133 s, although its publishers merged nothing, and hubs' input queues fell from 106 ms of the mean slow join to 20.
 
 ## Faults
 

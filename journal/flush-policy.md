@@ -66,6 +66,8 @@ One run each on a quiet 32-core EPYC machine, with no violation. *Small* is `mat
 so the low threshold applies only above 8 links, which leaves T11's relays as they were. That final combination was not timed on either load.
 Scaling by the links that *wait* was a wrong guess: a short delay keeps their number low.
 
+The low threshold now applies from 81 links, or while a relay [batches](batching.md). From 9 links it probably caused T2's delivery p99 of 53 ms, against 27 at `a244c1b`, on a host that was two thirds idle. **T2 has not been timed since.**
+
 ## Open
 
 The policy has not been timed beside the peers (T11, T8). Stolen time does not count as load, and a link's round trip does not lengthen its delay.

@@ -147,3 +147,64 @@ Next: hubs' input queues are the largest wait that is no link; the opening's rou
 Since then, loaded meshes batch their records from the publisher, the sections have another schedule with one rule for starting workers, slow links are no longer closed, and sparse moves are paced.
 Each was built against what the runs above showed, and tried on at most 230 relays. Do `origins` and `double` now have no violation, do workers still cost anything against `threads = 1`, and how much relay CPU is left of `a244c1b`'s on the same hosts?
 A rehearsal on 25 hosts missed the last regression, so this needs the 250. Whether a host now carries 5,000 viewers of the cup final with CPU stolen is a question of single hosts, which 52 answer.
+
+## Results at `d726be91`
+
+A fifth set of hosts, and the same method. Each row ran once. The first four were one series, which began with `origins` on hosts that had just started, and the last four another.
+
+| Trace | Build | Violations | Gaps | Black screen p50 | p99 | Worst second | Delivery p99 | Relay CPU, s | Control GB | Stolen, % of a host |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Target, and limit | | 0 | 0 | | 350, 250 | 430 | 125 | A third in `full` | | |
+| `origins` | Default | **58** | 0 | 28 | **369** | **655** | 352 | 5,779 | 3.3 | 9/28/60 |
+| `double` | Default | **654** | 0 | 34 | **639** | **1,540** | 516 | 8,933 | 5.8 | 7/27/56 |
+| `full` | Default | 0 | 0 | 20 | 311 | 418 | 319 | **5,133** | 3.4 | 6/23/57 |
+| `full` | `a244c1b` | 48 | 0 | 29 | 401 | 557 | 336 | 8,511 | 9.7 | |
+| `origins` | `threads = 1` | 0 | 0 | 20 | 295 | 344 | 328 | 4,822 | 3.2 | 5/23/57 |
+| `origins` | Default | 0 | 0 | 21 | 319 | 401 | 336 | 5,133 | 3.3 | 5/21/57 |
+| `silent` | Default | 0 | 0 | 20 | 303 | 451, of 1,000 allowed | 311 | 5,013 | 3.2 | 6/24/57 |
+| `full` | `batch_interval = "0s"` | 0 | 0 | 20 | 319 | **434** | 254 | 6,223 | 3.2 | 8/26/61 |
+
+**`full` and `silent` meet T1's times, `origins` met them in one of two default runs, and `double` misses them. Relay CPU is 0.60 of `a244c1b`'s, where T1 asks for a third.**
+[Batching](batching.md) by itself took `full` from 6,223 to 5,133 s, from 1.76 to 1.04 million writes a second, and from 748 to 408 MiB in the largest relay. It added 65 ms to the delivery p99. The run without it lost more CPU to the hypervisor.
+
+### Where the time goes in `full`
+
+| Seconds | Joins, p50 and p99 | A host's slowest join | Busy, % | Stolen, % | Edge thread runs; waits for a core, % | Hub | Core |
+|---|---|---|---|---|---|---|---|
+| Idle, before the first frame | | | 4/6/10 | 1/9/26 | 0/0/1; 0/0/2 | 1/2/5; 0/0/2 | 0/1/1; 0/0/0 |
+| 2 to 4, the opening | 74, 410 | 542/869/1,617 | 35/41/56 | 7/31/59 | 3/7/27; 2/8/39 | 33/41/56; 6/13/25 | 23/29/32; 5/18/36 |
+| 4 to 18, two goals | 19, 303 | 564/1,068/3,965 | 34/42/55 | 6/25/58 | 3/6/29; 2/7/38 | 29/34/68; 5/10/23 | 22/28/36; 4/15/39 |
+| 18 to 20, a goal and a hub's crash | 20, 295 | 288/400/1,020 | 34/41/59 | 4/26/67 | 3/6/44; 1/7/55 | 30/36/71; 4/11/24 | 22/29/35; 3/14/43 |
+| 23 to 28 | 20, 295 | 323/444/697 | 33/40/56 | 5/26/66 | 3/6/47; 1/6/41 | 31/36/72; 4/9/24 | 24/30/37; 4/12/34 |
+
+In seconds 4 to 18, edges used 81 of the 1,250 cores, hubs 44, cores 26, the replayers 82, and tunnels and the kernel 196. The hypervisor took 118, and 697 were idle. Nothing waited for a disk. The median host sent 34 MB/s.
+The 30 s of the trace have 4,200 of the relays' 5,133 s. The rest is outside it: the start, and an idle mesh that takes 9 cores.
+At 175 ns for each sent frame and 20 µs for each of 1 million writes a second, the limit would be 28 cores, against 151.
+
+| The mean join of the slowest 1% waited, ms | `origins` at `da10e211` | `full` | `origins`, first | Second | `threads = 1` | `double` |
+|---|--:|--:|--:|--:|--:|--:|
+| On links | 193 | 209 | 186 | 213 | 223 | 132 |
+| Until a hub read its edit or answer | 106 | 20 | 56 | 20 | 19 | 61 |
+| Until a core did | 49 | 32 | 92 | 33 | 24 | 221 |
+
+**The last are now last because of cores on hosts that lose CPU.** Seven of the eight relays that added most in `full` waited for a processor core for 35 to 57% of the time, and all eight were cores.
+The slowest join of several runs, at 5.2 s, is no delay: its track ended 34 ms after the edit, and began again 5 s later.
+
+### What the runs found
+
+| Finding | Change, which has **not run at full size** |
+|---|---|
+| By second 4, 32,000 to 47,000 sessions had moved between threads, and hubs and cores have 30,500. Many kept their workers. In `origins` that cost the hubs 43 cores against 33, and the worst second 401 ms against 344. Their busy time includes waits for a core, so it stayed above the limit for stopping. | A relay that batches starts workers only near saturation, and one that only routes starts none. |
+| The 400 publishers of `full` and `double` merged no records: 4.5 header bytes a frame, against 3.3 in `origins`. At 4 MB/s they reached the early flush of 64 KiB every 15 ms. | Small records count a 16th toward it. On one machine, 4.3 bytes became 3.2. |
+| Every batching relay warned that its cache was too small. | Its short cache is no shortfall. |
+| 23,000 to 120,000 tracks were interrupted in each run, against 94 at `a244c1b`. The median interruption in `origins` and `double` was 0 ms. | None. It is probably the notice for a silent track behind a relay that is short of CPU, at the end of the trace. |
+
+### What still stands in the way
+
+- **The first `origins`.** Its listed violations are joins of second 3 that had no frame 3 s later. One core, which waited for a processor core for half of the time, added 30 ms to the mean slow join, and over 1 s to single ones.
+  It was the first run on those machines, where a first touch of memory is dearest. The one violation at `da10e211` was in the region and the seconds of such a hub; I have no closer evidence for it.
+- **`double`.** The hosts were 50% busy, but the median core relay ran for 29% of the time and waited for 23%, and the two worst for 36 and 46%, and over 50%. Sections took 46 s of each second, summed over the relays.
+  Readers made 16,000 moves in seconds 4 to 17, against 600 at `da10e211`, and duplicate bytes rose from 0.2% to 1.3%. I have not separated the causes: a relay with workers may no longer count as short of CPU (R12), batches add to the lag figure, and short caches make a move fetch from further away.
+  The next run should compare the default with `threads = 1`.
+- **A third of the CPU time.** With one thread and merged records, `origins` still takes 4,822 s. Its profile is flat. In the first `origins`, clearing new pages was 13% and wake-ups 12%, and no function of ours had over 3%.
+  Longer batches would cut the rest, and would let the wait for a group start set the p99.
