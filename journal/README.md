@@ -64,6 +64,7 @@ Each entry has one decision: its problem, the options with their numbers, and th
 - [Hubs and cores on slow hosts](slow-hosts.md)
 - [A peer that is slow is not dead](slow-peers.md)
 - [A session that waits for the CPU ranks in rounds](late-ranking.md)
+- [A session that is behind serves its cursors in rounds](late-rounds.md)
 - [A break that is longer than the cache](cache-collapse.md)
 - [Reconnection storms](reconnection-storms.md)
 - [Moves between relays that do not feed the overload](relay-moves.md)

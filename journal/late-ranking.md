@@ -1,5 +1,7 @@
 # A session that waits for the CPU ranks in rounds
 
+[Rings of cursors](late-rounds.md) have since replaced this design.
+
 ## Problem
 
 At 9% above its capacity, a hub sent 62 to 75% of that capacity. From 500 ms of lag, a session ranked its cursors. Fair queueing serves a small track as soon as it has one frame,

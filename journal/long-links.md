@@ -48,4 +48,21 @@ We expected to change the supervisor, which restarts BBR every 5 s while a link 
 not test by itself: BBR leaves start-up after three round trips without growth, and does not count a round trip in which the send queue ran empty. At 1 Gbit/s, 16 KiB
 last 130 µs, less than the relay needs to wake and write, so no round trip counted, and BBR kept overflowing the link's queue.
 
-Still open: a backlog that lasts until BBR's 10 s timer meets its 200 ms probe of the round trip. In one of two runs, that added about 4 s to the drain.
+A backlog that lasted until BBR's 10 s timer met its 200 ms probe of the round trip. In one of two runs, that added about 4 s to the drain. The next section removes that.
+
+## A burst overflows the link's queue
+
+On a 200 Mbit/s, 100 ms link, an 18 MB listing raised the p99 of the small joins beside it to 270 ms. A connection with spare capacity stays in BBR's start-up phase, which paced the listing at 1.69 Gbit/s. 1.4 MB were retransmitted.
+
+A connection now learns its capacity from a backlog: two steady delivery rates, while the round trip shows a queue. `SO_MAX_PACING_RATE` is then 1.06 times that, until a higher rate disproves it, or no backlog has confirmed it for 60 s.
+With that limit a restart of BBR is harmless, so it also replaces the probe during a backlog.
+
+| Build | p99 of the joins beside the listing |
+|---|--:|
+| `de8f1d83` | 270 ms |
+| With the limit | 230 to 280 ms |
+| Also with first batches that are smaller on a longer path | 190 to 230 ms |
+
+The limit alone left 2.6 MB of `RESUME`s in the slow start of the opposite direction, with the joins' edits queued behind them.
+
+**The cost:** a keyframe no longer borrows the link's queue. On a 100 Mbit/s, 40 ms link that carries 65, the slowest join took 120 ms against 75, with 0.4% of the bytes retransmitted against 2.3% (one run each).

@@ -49,6 +49,8 @@ Three further rules changed no frame count there. Without speculative retries, t
 
 **The cost:** a relay whose heartbeats have been late for lack of CPU, and which then stops, is left after up to 3 s in place of 750 ms. Its link's delay is reported meanwhile, so the tracks get their notices.
 
+On 250 hosts with a median of 9% stolen, `d726be91` ran `origins` once, and once at twice the load. Neither collapsed, and no relay logged a timeout of a link. That build also batches, and the hosts were others, so the runs do not isolate these rules.
+
 ## Two more loops
 
 Both showed with 12 relays, 160 viewers and two hubs that were five times slower for 10 s.
