@@ -73,3 +73,23 @@ fn slow_hub_that_stops_is_reported_in_time_and_left_without_loss() {
         Ok(())
     });
 }
+
+/// A report of a CPU shortage does not show that any record is late.
+#[test]
+fn idle_track_behind_relays_that_are_short_of_cpu_is_not_interrupted() {
+    run_cases([()], |simulation, _| {
+        simulation.world.report_permanent_cpu_shortage();
+        let [origin, _, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+        let publisher = simulation.world.add_publisher("encoder", &[origin]);
+        let viewer = simulation.world.add_subscriber("viewer", &[edge]);
+        simulation.publish_track(publisher, "/league/cam-1", TrackPattern::VIDEO);
+        simulation.set_interest(viewer, &["/league"]);
+        simulation.run_for(seconds(5))?;
+        check_at_most("required frames", 50, count_frames(simulation, viewer))?;
+        simulation.set_frozen(publisher, true);
+        simulation.run_for(seconds(5))?;
+        let notices =
+            iter_events(simulation, viewer).filter(|event| matches!(event, Event::TrackInterrupted { .. }));
+        check_at_most("interruptions", notices.count(), 0)
+    });
+}

@@ -97,16 +97,17 @@ impl InboundTracks {
         }
     }
 
-    /// Takes the recent lag of its source, or a relay that is behind (R12), as evidence for track `id`, if it has only just
-    /// become silent and its mean record interval is below the pending timeout. Its own evidence may wait in the same
-    /// queues as its records.
+    /// Takes the recent lag of its source as evidence for track `id`, if it has only just become silent and its mean
+    /// record interval is below the pending timeout. Its own evidence may wait in the same queues as its records.
+    /// If its relay is behind (R12), the lag of any source counts. A shortage without a lag is no evidence.
     pub(super) fn check_frequent_track(&mut self, context: &Context, id: TrackId) {
         let (track, timeout) = (&self.store[id], context.timers.get_pending_timeout());
         let last_arrival = track.log.get_last_write().unwrap_or(context.now);
         let published_at = last_arrival.saturating_sub(Chunk::decode_delay(track.queue_delay));
         let interval_count = track.known_end.0.saturating_sub(1).try_into().unwrap_or(u32::MAX);
         let is_relay_behind = || self.iter_routes(id).any(|(link, _)| context.reactions.is_behind(link.slot));
-        if (self.lagging_sources.contains_key(&track.metadata.source.id) || is_relay_behind())
+        if (self.lagging_sources.contains_key(&track.metadata.source.id)
+            || self.has_lagging_source() && is_relay_behind())
             && context.now < last_arrival + timeout.saturating_mul(2)
             && track.get_age(published_at) < timeout.saturating_mul(interval_count)
         {
