@@ -41,7 +41,19 @@ Three other hubs were measured on that machine at the same time, which was a mis
 At 4 times the frames, or 320,000 viewers, it sent 33, 31 and 40%, with about 1.5 million late notices. The driver ended all three runs of `de8f1d83` at a join below its cursor.
 A 1-core hub with 22,781 viewers sent 0.83 to 1.12 million frames a second, against 0.47 to 0.69.
 
-RESULTS
+The final code (`6da3cfe9`) ran only on a busy machine, where the step that defines the capacity varies widely. These are three alternating runs with `--hub-cores 1 --viewers 4500`:
+
+| 1 core, 1.5 times the frames | `de8f1d83` | `6da3cfe9` |
+|---|--:|--:|
+| Million frames a second | 1.44, 2.14, 2.02 | 2.27, 2.46, 2.57 |
+| Of those, too late | 1, 1, 1% | 17, 7, 8% |
+| Of the run's own capacity | 84, 59, 109% | 136, 105, 91% |
+| Gaps | 894, 9, 848 | 0, 0, 0 |
+| Late notices | 17,482; 5,769; 931 | 1,986; 0; 0 |
+| Normal delay after | 7, 4, over 10 s | 8, 6, 6 s |
+| Runs that pass | 0 | 1 |
+
+With video, a 1-core hub that was offered 38.4 Gbit/s for 10 s sent 11 to 12, lost no track, and recovered in 10 s, the limit (one run). Earlier builds of this change took 10 to 16 s, and `de8f1d83` 12 to 16 s.
 
 ## What stands in the way
 

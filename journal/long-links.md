@@ -65,4 +65,16 @@ With that limit a restart of BBR is harmless, so it also replaces the probe duri
 
 The limit alone left 2.6 MB of `RESUME`s in the slow start of the opposite direction, with the joins' edits queued behind them.
 
-**The cost:** a keyframe no longer borrows the link's queue. On a 100 Mbit/s, 40 ms link that carries 65, the slowest join took 120 ms against 75, with 0.4% of the bytes retransmitted against 2.3% (one run each).
+At `6da3cfe9`, that p99 was 160 ms, against a limit of 200, and the 250 ms link carried all its 1,000 Mbit/s (one run each).
+
+| The surge to 91%, in two alternating runs | `de8f1d83` | `6da3cfe9` |
+|---|--:|--:|
+| Delivered, of 500 Mbit/s | 485, 477 | 500, 500 |
+| Bytes retransmitted | 15, 12% | 1.3, 0.8% |
+| Median delivery of the new tracks | 790, 1,100 ms | 160, 230 ms |
+| Slowest single join | 310, 210 ms | **680, 690 ms** |
+
+That join begins in the same instant as the 80 others. Joins take turns, so once it is among them it takes as long as they all do. With the surge 100 ms later it took 150 ms, and a third, shorter run of `de8f1d83` had 660 ms.
+Why the new build loses that race more often is not known. Finishing equal keyframes in the order of their joins should halve the mean, and was not built.
+
+**The cost:** a keyframe no longer borrows the link's queue. On a 100 Mbit/s, 40 ms link that carries 65, the slowest join took 120 ms against 75, with 0.4% of the bytes retransmitted against 2.3% (one run each). At `6da3cfe9` it took 97 ms.

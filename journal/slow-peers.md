@@ -64,3 +64,7 @@ Both showed with 12 relays, 160 viewers and two hubs that were five times slower
 The replay now counts a running track that has had a frame due for 3 s, and no notice. Each saturated relay on the path adds its own wait to an `OVERDUE`.
 A subscriber therefore takes a relay that is behind as evidence for any frequent track that has just become silent. Late notices fell from 29 to 12 and from 30 to 12, in two traces whose relays were up to 13 and 160 times slower.
 The rest are presumably of slow tracks, whose silence is no evidence; I did not check. They remain, and so do those of a subscriber that is itself starved.
+
+**That rule was too wide.** A busy relay reports a shortage long before it delays anything, so every track that merely paused behind one was interrupted: 139,500 in a cup final of 200,000 viewers, whose sources pause at the end of the trace.
+The subscriber must now also have seen a lag of 750 ms, from any source, in the last 1.5 s. A cup final of 4,000 viewers on four cores went from 8,000 interruptions to none (one run each).
+Removing the rule did the same, but left 4 late notices in `clients_stay_during_and_after_a_shortage_at_both_hubs`. The two traces above were not run again.
