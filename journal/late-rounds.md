@@ -41,7 +41,7 @@ Three other hubs were measured on that machine at the same time, which was a mis
 At 4 times the frames, or 320,000 viewers, it sent 33, 31 and 40%, with about 1.5 million late notices. The driver ended all three runs of `de8f1d83` at a join below its cursor.
 A 1-core hub with 22,781 viewers sent 0.83 to 1.12 million frames a second, against 0.47 to 0.69.
 
-The final code (`6da3cfe9`) ran only on a busy machine, where the step that defines the capacity varies widely. These are three alternating runs with `--hub-cores 1 --viewers 4500`:
+The finished change (`6da3cfe9`) ran only on a busy machine, where the step that defines the capacity varies widely. These are three alternating runs with `--hub-cores 1 --viewers 4500`:
 
 | 1 core, 1.5 times the frames | `de8f1d83` | `6da3cfe9` |
 |---|--:|--:|
