@@ -239,3 +239,20 @@ fn sparse_tracks_lose_nothing_while_their_hubs_crash_in_turn() {
     let gap_count = count_events(&observations, mesh.recorder, |event| matches!(event, Event::Gap(_)));
     assert_eq!([frame_count, gap_count], [CRASH_COUNT / 8 * SPARSE_ORIGIN_COUNT * SPARSE_TRACK_COUNT, 0]);
 }
+
+#[test]
+fn second_failover_of_sparse_tracks_is_spread_too() {
+    let world = &mut World::new(1);
+    let mesh = SparseMesh::start(world);
+    world.crash_node(mesh.primary);
+    world.run_for(millis(10));
+    world.restart_node(mesh.primary);
+    world.run_for(millis(1_390));
+    world.crash_node(mesh.backup);
+    world.run_for(millis(200));
+    let route_count = get_session(world, mesh.edge, mesh.primary).inbound.route_count as usize;
+    assert!(
+        (1..SPARSE_ORIGIN_COUNT * SPARSE_TRACK_COUNT / 2).contains(&route_count),
+        "`route_count` is {route_count}"
+    );
+}

@@ -64,6 +64,19 @@ fn is_sparse(track: &Track, now: Timestamp) -> bool {
         && u128::from(track.head_seq.0) * MIN_SPARSE_INTERVAL.as_micros() <= track.get_age(now).as_micros()
 }
 
+/// Returns whether `track` has a record each second, and has lately missed one. After an earlier failover, a further delay
+/// could leave it without a frame or a notice for too long (P4).
+fn is_overdue(track: &Track, context: &Context) -> bool {
+    let interval = track.get_age(context.now).checked_div(track.head_seq.0.try_into().unwrap_or(u32::MAX));
+    interval
+        .filter(|interval| *interval <= Duration::from_secs(1))
+        .zip(track.log.get_last_write())
+        .is_some_and(|(interval, time)| {
+            (interval + 2 * MIN_SPARSE_INTERVAL..context.timers.retention)
+                .contains(&context.now.duration_since(time))
+        })
+}
+
 impl MovePacer {
     /// Returns whether the request for a prefix must wait until [`Self::pop_due_prefix`] returns it.
     /// `tracks` has each of its tracks, with whether that has a reader.
@@ -79,7 +92,9 @@ impl MovePacer {
         let (now, mut route_count) = (context.now, 0);
         for (index, (track, has_reader)) in tracks.enumerate() {
             context.budget.spend(Work::Read, 4);
-            if index == MAX_PREFIX_TRACK_COUNT || has_reader && !is_sparse(track, now) {
+            if index == MAX_PREFIX_TRACK_COUNT
+                || has_reader && (!is_sparse(track, now) || is_overdue(track, context))
+            {
                 return false;
             }
             route_count += u32::from(has_reader);
@@ -90,14 +105,17 @@ impl MovePacer {
             self.idle_at = self.idle_at.max(now) + ROUTE_INTERVAL * route_count;
             return false;
         }
-        if now >= self.get_period_end() {
-            if !self.queue.is_empty()
-                || self.period_ends[0].is_some_and(|end| now < end + context.timers.retention)
-            {
-                return false;
-            }
-            (self.period_ends[0], self.route_count) = (Some(now + context.timers.get_pending_timeout()), 0);
+        // The next upstream may fail just before the period ends, which would release all routes at once.
+        let period = context.timers.get_pending_timeout();
+        if self.queue.is_empty()
+            && now + period / 3 >= self.get_period_end()
+            && self.period_ends[0].is_none_or(|end| now >= end + context.timers.retention)
+        {
+            (self.period_ends[0], self.route_count) = (Some(now + period), 0);
             self.period_ends.rotate_left(1);
+        }
+        if now >= self.get_period_end() {
+            return false;
         }
         context.budget.spend(Work::Visit, 2);
         self.route_count = self.route_count.saturating_add(route_count);
