@@ -50,6 +50,7 @@ The time for which workers hold the lock is work that one thread would have to d
 - **"One long section shows a busy core."** The sweep and a preemption also cause those. With busy loops, the hub seemed to collapse earlier, on a machine too noisy to be sure. The rule now uses a mean.
 - **"A worker that sleeps has read its input."** That was true only while workers blocked in the lock.
 - **"Once workers cannot collapse a relay, one start rule serves all."** With 60% busy and 50% running, nearly every hub of the league night started workers in the opening flood, and kept them, since waiting for a core counts as busy. The mesh held, but was slower than on one thread.
+  Since `c1562e71`, a relay that batches or only routes stays on one thread for longer. That has not run at full size.
 
 ## Results
 
@@ -78,7 +79,14 @@ No replay had a violation, and no client that resumed had a loss.
 Three replays in those runs were sized beyond the machine, and collapsed in every configuration, also on one thread. Those with the new schedule mostly had more gaps.
 
 **The later steps** have only single runs on a busy machine. In the restart waves, the longer wait for a worker's step, with the changes that landed beside it, gave a black-screen p99 of 121 ms against 442.
-The gains of the sliced move and of bounded staging were not timed; the simulator bounds their calls. The hub benchmark was not run on a quiet machine with only these changes.
+The gains of the sliced move and of bounded staging were not timed; the simulator bounds their calls.
+
+**A hub with busy loops on 30% of its 5 cores**, `de8f1d83` against `46aac12d`, in three alternating runs on a busy machine. The later build also has other changes to the hub, so this is not the schedule's gain by itself.
+
+| Viewers | | `de8f1d83` | `46aac12d` |
+|--:|---|---|---|
+| 12,000 | Black screen p99; delivery p99, ms | 116, 46, 111; 217, 76, 177 | 19, 31, 25; 26, 34, 28 |
+| 18,000 | | 103, 276, 405; 543, 1,792, 2,041 | 70, 69, 71; 64, 90, 73 |
 
 **On 250 hosts** at `d726be91`, which lacks bounded staging, `origins` had no violation with workers in one run (p99 319 ms, worst second 401, 5,133 s of CPU), and 58 in the first run on cold hosts (369, 655). With `threads = 1` it had none (295, 344, 4,822).
 
@@ -100,6 +108,9 @@ Of the scripted tests that had failed with `SIM_WORKERS=2`, 15 still did at `de8
 
 Workers shift the phases of the heartbeats. All simulated relays otherwise start at time 0 and tick together, and **`edges_settle_on_two_hubs_whose_uplinks_each_carry_55_percent` depends on that**.
 With no worker, and 7 ms between the links of two edges, 48 of 48 cases fail, with up to 49 moves after 20 s. The other three were not tested that way.
+
+At `46aac12d`, 91 cases of the promise check passed with two threads, and 203 mesh tests with three. One slow test of `pub` passed separately with two. The case on busy cores and the gateway's tests were left out.
+At `e4a14097`, 2 of seeds 500,000 to 502,999 failed with two workers, and both also fail without.
 
 | Seed | Finding |
 |---|---|
