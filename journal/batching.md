@@ -62,6 +62,7 @@ The meshes of T2, T9, T11, T17 and T18 lack one of the two, and a cached join th
 - **Cores wrote most often.** With 35 links they counted as small, so each group start left within 4 ms, and a link between cores always has one.
 - **The price is delivery delay**: p50 from 94 to 129 ms and p99 from 164 to 250, with a round trip of 88 ms. A cached join just after a group start waits for that group, so cached p99 rose from 8 to 98 ms. The p99 of all joins stayed at 102.
 - A short cache is what a small `cache_bytes` already gives: the relay fetches from upstream. The origin and the publisher keep the whole retention, and a record that a reader has yet to get stays.
+  It has one cost: if the origin dies with its publisher during a subscriber's break of over 2 s, records that the edge once had are a gap. An independent fault run lost the first group of a finished clip that way, so ended tracks now keep their records.
 
 All changes together, in three alternating runs of the model trace at `98d39661`. No run had a violation.
 

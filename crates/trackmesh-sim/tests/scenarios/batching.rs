@@ -209,3 +209,16 @@ fn publisher_that_fills_several_writes_in_an_interval_still_merges_its_records()
     check_at_most("header bytes for each frame", measure_header_bytes(simulation, mesh.publisher)?, 3.2)?;
     finish_tracks(simulation)
 }
+
+#[test]
+fn short_cache_keeps_the_records_of_ended_tracks() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let mesh = Mesh::start(simulation, MANY_EDGES, millis(50), BUSY)?;
+    simulation.end_all_tracks();
+    simulation.run_for(millis(500))?;
+    let old_bytes = get_cache_bytes(&simulation.world, mesh.edges[0]);
+    simulation.run_for(seconds(4))?;
+    let cache_bytes = get_cache_bytes(&simulation.world, mesh.edges[0]);
+    ensure!(cache_bytes >= old_bytes, "the cache has shrunk from {old_bytes} to {cache_bytes} bytes");
+    Ok(())
+}

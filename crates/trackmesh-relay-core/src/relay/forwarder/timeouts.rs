@@ -111,6 +111,8 @@ impl Forwarder {
         }
         if context.deferred.is_batching()
             && context.timers.cache_duration.is_zero()
+            // An ended track adds no more, and its publisher may have left.
+            && !self.inbound_state.store[id].is_ended
             && self.inbound_state.get_local_state(id) == LocalState::Absent
             && !self.inbound_state.store[id].origins.contains(&self.inbound_state.local_origin)
         {
