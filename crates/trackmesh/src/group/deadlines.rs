@@ -71,7 +71,9 @@ mod tests {
         deadlines.set_deadline(3, Timestamp::MAX);
 
         let mut list_expired = |micros| {
-            Vec::from_iter(std::iter::from_fn(|| deadlines.pop_expired(Timestamp::from_micros(micros))))
+            Vec::from_iter(
+                std::iter::from_fn(|| deadlines.pop_expired(Timestamp::from_micros(micros))).take(8),
+            )
         };
 
         assert_eq!([4, 24, 100, 200].map(&mut list_expired), [vec![], vec![2, 1], vec![0], vec![]]);
