@@ -36,6 +36,8 @@ Each entry has one decision: its problem, the options with their numbers, and th
 - [When to flush](flush-policy.md)
 - [Batching from the publisher](batching.md)
 - [Dense edges at a goal](dense-edges.md)
+- [Thousands of subscribers on a thread](subscriber-groups.md)
+- [A site fails at a goal](site-failures.md)
 - [How often sessions send heartbeats](heartbeat-intervals.md)
 - [The memory of the cache](cache-memory.md)
 - [The default cache size](cache-size.md)

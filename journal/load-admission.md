@@ -48,6 +48,25 @@ The earlier code also admitted only 3,229 at that hour, so the machine's noise i
 On two cores with 12,000 viewers, 5,382 were admitted at once, and 154 later ones got their `expired` gap. Holding the limit at the demand of the first refusal, while the relay stays busy,
 did not help in one run (2,386 at once, and 598 losses), and was dropped. The capacity of a relay with workers needs its own estimate.
 
+## The cost of a write
+
+With admission disabled, one core of a busy Xeon served 4,300 viewers of 3 Mbit/s with a delivery p99 of 470 ms, and 4,800 with 720 ms. At 5,300 it was 2.2 s, with interruptions. So about 4,800 fit, and that build admitted 3,855: **80%**.
+Its samples alternated between 2.2 GB/s during keyframes and 1.1 GB/s between them, at nearly the same utilization, because a relay with time to spare makes a write for each frame.
+
+- A write now adds 8 KiB to the throughput, so both kinds of sample give the same capacity. That was a wrong guess above, but a saturated thread has since learned to wait 200 ms between writes.
+- Subscribers get 73% of that capacity, saturated or not. The separate rule for saturation is gone.
+- A waiting subscriber is not refused while each sample still raises the capacity by 2%, for up to 3 s.
+- While refused clients return, the limit is a tenth lower, so that noise does not admit a few with an `expired` gap each.
+
+| Offered | Cores | Admitted | Gaps | Delivery p99 at the end, ms |
+|--:|---|---|--:|---|
+| 6,000, three runs | 1, busy Xeon | 4,980; about 3,650; all 6,000 | 0 | 480; 370; 1,100 |
+| 12,000 | 2, busy Xeon | About 6,100 | 0 | 720 |
+| 14,900 | 8, quiet EPYC | 12,932 | 0 | 1,100; up to 5.5 s for single frames |
+
+The core's speed changed with the load of the machine, and how many fit was not measured beside each run. **So 90% is shown only by the first run against an earlier build.** The joins of such a burst take up to 2.6 s on one core, and 4.9 s on eight,
+where the limit is probably too high: delivery p99 was 3.5 s while the last viewers caught up.
+
 ## Limits
 
 - A subscriber that is admitted late is sent the retained groups since its edit, which is a burst for a relay that is nearly full.
