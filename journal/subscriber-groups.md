@@ -59,7 +59,7 @@ A cold and a warm run were not compared on one machine.
 
 ## Hosts that lose CPU
 
-In the run with a million viewers, the arrival was not slow on healthy hosts: in a sample of those that lost under 10% of their CPU, 90% of the joins of seconds 3, 4, 6 and 10 took at most 5 to 77 ms.
+In the run with a million viewers, the arrival was not slow on healthy hosts: in a sample of those that lost under 10% of their CPU, 90% of the joins of seconds 3, 4, 6 and 10 took at most 4 to 77 ms.
 Their slowest joins took seconds. The one report that I read names a track whose origin was on a starved host, and every edge has viewers of such tracks.
 
 One edge and 4,900 viewers on 5 local cores, from which real-time processes took 60%, had no violation before or after these changes. At 76 to 78%, either version collapsed in one of its two runs.
