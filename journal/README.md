@@ -148,6 +148,8 @@ Each entry has one decision: its problem, the options with their numbers, and th
 - [Camera flips](camera-flips.md)
 - [The Media over QUIC gateway](gateway.md)
 - [Admission and memory at the gateway](gateway-admission.md)
+- [One cursor for a worker's viewers](gateway-feeds.md)
+- [Listings, and moq-transport viewers](gateway-listings.md)
 - [A refusal that Chromium survives](gateway-refusals.md)
 - [Gateway restarts and drains](gateway-restarts.md)
 - [One encoder for each broadcast](gateway-sources.md)

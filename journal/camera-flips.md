@@ -48,3 +48,18 @@ Prefetch costs a link the chosen rendition of every camera, once, however many v
 
 Flipping alone costs the link three times a camera's rate or more, and moq-relay nothing. Most of that predates this change. A gateway fetches up to 5 s of earlier groups for a track that has just started, for viewers that move from
 another gateway (`egress/prefetch.rs`), and that is the likely cause. Skipping it for moq-lite viewers, whose start the gateway can see, is the next step.
+
+## The cost of a flip
+
+That guess was right. The gateway now fetches those groups only for a subscription that names a start, or when a viewer whose version cannot name one arrives; that viewer's session waits for them.
+Counting such viewers would have been simpler, but one HLS exporter would then have brought the cost back for everyone.
+
+With only 720p and 10 flips in a run, the three systems side by side on eight cores of a lightly loaded machine:
+
+| | Median, ms | Slowest, ms | Mbit/s | Mbit/s while flipping |
+|---|---|---|---|---|
+| moq-relay 0.17.10 | 566, 558, 576 | 845 | 2.5 | 2.5 to 2.6 |
+| Media with the catalog | 220, 225, 223 | 245 | 2.5 | 3.0 to 3.2 |
+| `--prefetch-siblings` | 141, 140, 142 | 184 | 10.0 | 10.0 to 10.1 |
+
+The machine was less busy than for the earlier tables, so only the rates compare with those.

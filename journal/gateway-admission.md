@@ -63,3 +63,21 @@ A first-time encoder can still wait behind a storm at a full gateway. The queue 
 
 When 1,600 admitted viewers rose to 3 Mbit/s on two cores of a busy machine, 806 were closed within 4 s and 188 more in the next 16 s. The first 100 got 99.9% of their frames, with a p99 of 570 ms (one run).
 Each worker judges alone, so the later ones may have been closed while the other had room.
+
+## The storm within 5 s
+
+On WebTransport only 3,268 to 3,987 of 5,000 played within 5 s. A log of the samples showed admissions falling to 2 to 8 in an interval for about a second, with hundreds of viewers waiting and the worker mostly idle.
+A join took more than the 16 polls that were measured, and the rest counted as the load of the 50 viewers that were playing. These ran once or twice each, on a busy machine:
+
+| Change, each on top of the last | Playing within 5 s | 1,000 viewers of 3 Mbit/s at once |
+|---|---|---|
+| None | 1,618 to 3,565 | Nobody closed |
+| 40 polls, and the first 4 of each request | 3,157 to 4,132 | |
+| A handshake waits until the UDP socket is empty; not kept | 3,721 | |
+| 15% on top of the measured join time, and two MTU probes in place of five | 5,000 | **176 closed** |
+| Never less load than 25 µs for each write and 4 ns for each byte | 5,000 | Nobody closed |
+
+The fourth row hid the cost of video among the joins, so the worker admitted too many. The last is the model that I had rejected above. As a lower bound, capped by the busy time, it need not be accurate, and it has no effect without joins.
+
+On a quiet EPYC machine, 4,470, 4,766 and 4,789 then played within 5 s, and all within 8 s; on WebSocket all did within 5 s. In the samples of the busy machine the workers were then saturated, and the three cores of the load driver were too at times.
+Cryptography is about a tenth of a join, and most of the rest is the packets of its round trips.

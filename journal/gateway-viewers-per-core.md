@@ -29,7 +29,9 @@ Cores for the load, in three alternating runs on a quiet 32-core machine:
 On WebTransport the ratio to moq-relay was 2.3, 1.6 and 2.7, so one run in three missed the target. I did not time the workers apart from the sender. On one core, where workers cannot matter, the first
 version took 0.33 cores against 0.48 on WebTransport, and 0.18 against 0.32 on WebSocket (one run of 150 viewers, on a busy machine).
 
-## What stands in the way
+## What stood in the way then
+
+[A later entry](gateway-feeds.md) removes the cost of audio, and has the present figures.
 
 - **QUIC.** A frame is one `sendmsg` of 9 packets and 1.3 received packets, so system calls are at their minimum. noq has 40% of the profile, the kernel 17%, AES 9%, tokio 9%, and the MoQ library still 14%.
   It looks like cache misses on a connection's state, but the machine has no hardware counters. A viewer costs 1.4 times as much on 8 cores as on one; I did not find out why.

@@ -42,6 +42,18 @@ The last row has the rule against that. It was not repeated at low priority, so 
 The library only logs `GOAWAY`, so the player creates the transport itself and reads a copy of the gateway's requests. Its first version kept them from the library.
 The gateway then got no answer to its probe after a retraction, and a switch to the backup encoder left the player waiting for 60 s.
 
+Ten later cycles on WebSocket, six of them at the lowest CPU priority, had no such stop: down after 1.3 to 2.8 s, up after 5.6 to 14.0 s, and at least 19 frames/s in every second.
+
+## The stock player's lost credit
+
+The stock player has the same leak. On a full link it stopped for good within 12 flips (`e2e/gateway/flips.test.js`). The gateway cannot learn how much was dropped, because `STOP_SENDING` has no offset.
+
+| Option | Verdict |
+|---|---|
+| Ignore a page's connection limit | Rejected. The library closes the session once half a window is unread, which the burst of a join could reach. |
+| Close a stalled session | Rejected. The player would reconnect after every few flips. |
+| **Add half a window when all credit is used, once for each stopped stream** | Built: `websocket/credit.rs`. That is what the library accepts beyond what it has read. It applies only to clients that send `Origin`. |
+
 ## Left
 
 - The jitter buffer does not adapt to a bursty encoder, and does not shrink until the next flip.

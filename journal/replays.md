@@ -18,12 +18,18 @@ Each track is placed by its own timestamps: the least difference between arrival
 would misplace video against audio by up to a group. The first group is found by interpolation, in two fetches when groups are even. Tracks whose timestamps do not follow the clock, such as scores, stay live, which can spoil a goal.
 
 The `Fetcher` of a track kept only its last answer. Two replays at different times would have discarded each other's read-ahead, and paid a round trip for each audio frame. It now keeps 2 MiB of answers. That follows from the code, and was not measured.
-Nor has the number of replays that a core serves been measured. Each has a timer for each frame and a copy of each group's index, so it is well below that of live viewers.
+One core of a busy machine serves about 155 replays with audio on WebTransport, and 175 on WebSocket (medians of three runs of 50). Each has a timer for each frame and a copy of each group's index.
+
+## The end of a broadcast
+
+The mesh answers fetches only for listed tracks, and the library's cache drops a group that is unused for 30 s, so a replay from further back skipped its rest and ended cleanly.
+It now uses each live group that it has yet to play every 10 s. That keeps them within `--cache-mib` and shared, which a buffer for each replay would not. A test at 45 s behind passes, and fails without it.
+
+A missing group near the end now fails the track with code 12. My first rule counted only groups that were missed after the end was known. Fetches fail before that, and a test with larger frames still ended cleanly with five groups missing.
 
 ## Next steps
 
-- **The end of a broadcast.** The mesh answers fetches only for listed tracks, so after the encoder's end a replay has only what the MoQ library has cached, which is 30 s. Keeping the live groups that pass while a replay runs would remove that limit, and all fetches after the first
-  `rewind`. It needs a share of `--cache-mib`: 22 MB for each track at 3 Mbit/s and 60 s.
+- A replay that is younger than its `rewind` when the broadcast ends still loses groups, with a notice. Fetching its whole past at its start would prevent that, but each seek and flip would then pull that much at about ten times real time.
 - A switch to the backup encoder ends a replay at once, and the new announcement replays the backup's past.
 - Scores could be delayed too, if the gateway dated their groups with `request_recent_groups`.
 
