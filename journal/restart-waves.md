@@ -1,7 +1,7 @@
 # What a join waits for in restart waves
 
 T18 had no violation with 1,400 viewers, but a black-screen p99 of 115 to 590 ms against a target of 100. With 2,500 it collapsed.
-**A move now requests its running tracks first, and paces the sparse ones by the upstream's markers** (R7). [The command](where-the-time-goes.md#restart-waves-t18) is unchanged.
+**A move now requests its running tracks first, and paces the sparse ones by the upstream's markers** (R7). That ends the collapse, but **the target is still missed**: five of six runs took 147 to 193 ms. [The command](where-the-time-goes.md#restart-waves-t18) is unchanged.
 
 ## Diagnosis
 
@@ -72,6 +72,8 @@ Two other changes have no measurement of their own:
 - A link's edits and resume cursors were limited to a fifth of its bytes whenever any record was queued, which at a busy hub is always. The limit now needs a batch that has left records unsent.
 - Returns in 36 batches instead of 8 were tried and undone. A mesh of 10,000 relays then failed its check for an instant without an edit in flight, and the pacer already spreads each batch.
 
+The limit of three periods in one retention is a precaution. The test of hubs that crash in turn passes without it.
+
 Earlier, every other slice of a session was given to one of its 32 newest listings, and resume cursors lost their paths in the table. Both remain.
 
 ## T18 at full size
@@ -86,6 +88,26 @@ On quiet 32-core EPYC virtual machines, a fresh one for each commit, so these ar
 | | 2,500 | 71, 82 | 623, 401 | 0, 0 |
 | The same with `threads = 1` | 1,400 | 81, 82 | 100, 76 | 0, 0 |
 | | 2,500 | 71, 82 | 1,868, 1,245 | 2,947, 1,459 |
+| Step 4, at `66593358` | 1,400 | 91, three times | 156, 152, 60, with 8, 10 and 0.2% stolen | 0, 0, 0 |
+| | 1,400 | 92, three times | 147, 156, 193, with 0.2, 4 and 0.8% stolen | 0, 0, 0 |
+| | 2,500 | 91, 92, 71 | 786, 258, 524, with 3, 0.3 and 0.8% stolen | 7, 0, 0 |
+
+Before the last series, 24 GiB of the machine's memory had been touched once. The second of the first hub's crash still has a p99 of 350 to 560 ms, so step 4 shows less gain there than in the simulator.
+The seven violations are `silent_stall`, and the two that the report lists are of a recorder's sparse tracks, after the crashes of both hubs of its region. The pacer may have contributed to them.
+
+In seed 92, the second hub crashes 1.2 s after the first. The first period then ended 0.3 s later, and released every sparse route at once. `caf47cca` starts a new period in that case, and does not delay a track that has already missed a record.
+With such a pair of crashes, the simulator's joins over 100 ms fell from 1,053 to 621, and those over 200 ms from 290 to 124. The two builds also differ by others' changes. **`caf47cca` has no run at full size.**
+
+## A moved route (T4)
+
+`cargo bench -p trackmesh-proto --bench hub -- relays=1 failover=1 edits=0 fps=3`, alternating on the same machine:
+
+| | µs for each route |
+|---|---|
+| `de8f1d83` | 2.25, 2.41, 2.99, 2.21, 2.73 |
+| `66593358` | 2.22, 2.22, 2.18, 2.50, 2.11 |
+
+**The 2 µs is missed**, and the gain of the medians, 8%, is within the old range. Input takes 0.77 µs and output 1.34. Packed resume cursors would about close the gap.
 
 ## What remains
 

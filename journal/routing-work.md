@@ -76,3 +76,33 @@ A failover matters more than 21 MB. The delay of offers is the likely reason tha
 
 Holding down every change of equal cost also raised the cold start from 314 to 371 MB, by repeating paths that had already been sent. Only a change that follows a failure waits.
 Relays with fewer than eight backbone neighbours hold nothing down, so the random meshes never reach this code; the router's random test has up to 19 relays.
+
+## The calls that still grew
+
+A profile of only the long calls named other causes than those that had been suspected. The sweep and the checks of previous upstreams did not appear in it, and are unchanged.
+
+| Cause | Longest call, ms | Change |
+|---|--:|---|
+| A new link examined every origin's history | 3.0 | 1,024 origins in each call |
+| A restarted hub passed each `EXPIRY` through the filters of 400 neighbours, uncharged | 8.2 | Charged for each neighbour; now 1.5 |
+| A message of 64 origins, on tables that are not in the CPU cache | 2.9 | Above 2,500 origins, 24 in a message and a third of the budget. The charged start went from 369 to 379 MB. |
+| The balancer's samples of lagging sessions, and the moves that follow | 6.2 | It stops between sessions once the budget is spent. One sample of 2,048 tracks and its moves remain one call. |
+| The snapshot of an id conflict | Not seen | It visits the origins only if some hop list has another incarnation of this relay. |
+
+**The example's measurement has changed too.** It no longer gives a late timer call up to six budgets, because a real relay does that only while its calls take under 1 ms. That accounts for part of the fall from 9.2 ms.
+
+With the command above, in a release build without link-time optimisation, with jemalloc, on a busy machine, one run each:
+
+| | Charged, `caf47cca`: last frame, ms | Longest call, ms | Calls over 2 ms | Uncharged, `76952608`: longest call, ms | Calls over 2 ms |
+|---|--:|--:|--:|--:|--:|
+| Cold start | 1,689 | 3.0 | 17 | 3.5 | 28 |
+| Hub crash | 410 | 1.8 | 0 | 1.7 | 0 |
+| Hub restart | 157 | 1.5 | 0 | 1.6 | 0 |
+| Core crash | 613 | 1.7 | 0 | 1.7 | 0 |
+| Region crash | 579 | 3.1 | 8 | 3.1 | 1 |
+
+Every frame arrived, with no gap, and all sessions agreed. A charged run of `76952608` on a busier machine had calls of 6.4 and 5.8 ms in the first and last rows.
+
+**The 2 ms is still missed at the start and in a region's crash.** In the uncharged start, most of the long calls' samples are jemalloc copying a growing table into new pages. A real relay uses glibc, which remaps such tables.
+But glibc with the relay's settings gave calls of 9 to 27 ms in every event, even at edges. I attribute that to the heap that 10,000 relays share, and did not profile it. A measurement that settles T4 needs one relay in its own process.
+The region's calls were not attributed. The later last frames are mostly those of [paced sparse tracks](restart-waves.md), and of the smaller budgets at the start.
