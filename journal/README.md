@@ -139,7 +139,7 @@ Each entry has one decision: its problem, the options with their numbers, and th
 - [Defects stay defects, and no promise is narrowed for them](promise-defects.md)
 - [What the three checks require and tolerate, as of 38f7f8a](check-tolerances.md)
 - [Changes to checks since e462f3f](check-changes.md)
-- [An independent check of the worker threads, under load and faults](check-under-load.md)
+- [Independent checks of the worker threads, batching and the fleet jobs, under load and faults](check-under-load.md)
 - [Checks that failed now and then](flaky-checks.md)
 - [Suspected defects](suspected-items.md)
 

@@ -289,3 +289,41 @@ A relay under load uses workers, but nearly all scripted scenarios run without t
 
 Two of those checks were then restored: a publisher's pause counts as a stall again, with a test, and the store's test compares every record.
 Not reviewed: the balancer's tests have other loads since the rule for starting workers changed (0.45 for two threads, which was 0.3, and a run ratio of 0.7, which was 0.6).
+
+## Changes from de8f1d83 to 6ffa35db
+
+An independent model reviewer, which wrote none of them, read the changes to existing checks, and did not run them. The verdicts are model-labelled.
+The simulator's oracle, its costs, its saved scenarios and the promise check are unchanged.
+
+### Less strict
+
+| Change | Was the old check wrong? | What is now accepted |
+|---|---|---|
+| Browser tests: `startViewerGateway` limits the viewer's link to 20 Mbit/s (f15389cb) | No reason is recorded. **It was reported, and is not restored.** | `flips.test.js`, `reference-player.test.js` and `rendition-time.js` had an unlimited link. Their assertions are the same, but no browser test of flips or renditions has a fast link. Whether they pass with one was not checked. |
+| With `SIM_WORKERS`, `cpu_failover::hub_crash_loop_…` and `overload_collapses::hub_keeps_its_throughput_…` pin their sessions (98d39661, 612bea4f) | Its random moves are far more frequent than a real relay's. CI did not run that mode. | At first no case had moves. After the review, unpinned cases keep every assertion but one bound each, which they miss: their author measured 21,477 of 30,000 frames, and 6 to 9% of the capacity lost against 5%. `control_bytes` and `memory` stay pinned. Without workers, nothing changes. |
+| With `SIM_WORKERS`, `memory::route_takes_…` (98d39661, 612bea4f) | It failed with 462 B. T10 allows up to 600 B for a gain in T9. | 32 B more for each worker, both in a route and in the sum of four neighbours. The bound for a neighbour had gone, and is back. |
+| With workers, the bound on a call's work (98d39661) | It added the calls of several threads. | Each thread's call is bounded, and their sum is not. |
+| `busy_thread_or_host_spreads_few_writes_…` (ca4999f9) | No: the policy changed. | Its host case has 81 links instead of 9, so it no longer covers a relay with 9 to 80. |
+| `load_admission`: the admitted share of a burst (aab2e17e) | No: the capacity now includes the cost of writes, which that case's model lacks. | 0.72 to 0.74 instead of 0.89 to 0.91. It follows the product, and not a promise. |
+| The balancer's unit tests (be0bb994) | No: the start rule changed. | Control traffic may start workers. Of the cases that start none, one has a run ratio of 0.45 instead of 0.5, and one is gone. Two other tests are back at the loads that they had before the last review. |
+
+### Deleted scripts and tests
+
+| Deleted | Verdict |
+|---|---|
+| 213 scripts and two helper modules of `e2e/cases`, with 306 of the 461 lines of `cases.txt` (b0e778ad, e5abcbf6) | Permitted. None was among the 31 cases of CI, or the case of a bug that is still open. Of their 188 bugs, 187 have a journal entry that names a Rust test which exists and is not ignored. A script checked those names; nobody compared each test with each variant of its script. Many of the tests are simulated, so real processes no longer show those bugs. 68 entries still cite `e2e/cases/run.sh` or `run.py`, although their id has no case now; de8f1d83 has the scripts. |
+| The script of 829, half of its test, and the fixtures of `ABSENCE` (0ca2c584) | Permitted: the rules for 0.4.0 peers are gone. `origin_crashes` now requires a gap after the retired type. |
+| The tests of `huge_pages.rs` | Permitted: the mechanism is gone. |
+| `subscription_without_a_start_and_a_max_age_…`, `leaves_a_partial_group_to_the_library` (cba9dad3) | Permitted: they tested the decoder's hand-over to the library. `continuity.rs` still tests what that viewer receives. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The replay checker, and the replayer's subscribers | As strict: samples are buffered, every event still reaches the checker, and a refusal is still recorded. The subscribers now run in a `SubscriberGroup`, so a replay no longer exercises the task of a single `Subscriber`. |
+| The simulator's replay and its threads | Stricter: it counts late notices, and moves can be unfinished or abandoned. |
+| The hub benchmark | As strict: the limits are the same. A stride samples overdue frames, and gives each the wait of the oldest. It also counts gaps, withdrawals and late notices. |
+| The comparisons in `peers/` | As strict: a subscriber of one track must get all of it, and the older loads still require every track. The gateway's comparison uses TLS for both systems, so its figures are not comparable with older ones. |
+| `batch_size_follows_the_link_rate` (8509ce7f), the prefetch's start (f15389cb) | As strict: exact values that follow a changed rule. |
+| `deploy.test.js`, `operations.test.js`, the gateway's `replays.rs`, `tests/workers.rs`, `recent_chunks` | As strict. One new replay test is ignored, because it takes 140 s. |
+| `.ci/run` (c565f662) | Stricter: some scenarios, 300 seeds and the process tests repeat with workers, except the gateway's and one of `pub`. |

@@ -1,4 +1,4 @@
-# An independent check of the worker threads, under load and faults
+# Independent checks under load and faults
 
 The checker had not written the code, and took its rules from the brief and the manual. It used release builds on 4 or 8 cores of a busy 32-core machine.
 It found no failure that the threads have introduced, and three silent losses at switches between sources, which a244c1b has too:
@@ -69,3 +69,83 @@ No other race, deadlock, lost wake-up or panic was found. `parking_lot`, `mio` a
 - `bench replay` and `peers/hub` were not run, and neither was a sanitizer or a model checker.
 
 The checker's load generator is not in the repository.
+
+## A second check, with batching and the fleet jobs
+
+Another model checker, which had written none of the code, ran release builds on 4 cores of the same busy machine.
+**It found no violation at a client of the new version.** One subscriber of a244c1b lost 34 frames silently, as described below.
+
+### The promises, and how each was judged
+
+| Promise | Rule |
+|---|---|
+| P1 | Every frame of every track and clip arrives once, in order and unaltered. Each `pub` exits with 0. |
+| P2 | The same holds for one track of two subscribers that each edit about 25 times a second. |
+| P3 | No frame is outside the applied interest, and `verify` finds that all 175 links agree. The markers were counted against the edits. |
+| P4 | Any gap, `lost` or skipped track is a violation. In the last four runs, so is a silence of 3 s without a notice. `prefix_gap` is only counted (816). |
+| P5, P6, and the 2 s of P3 | Judged only by `bench replay` and the promise check |
+| Backups | At most three consecutive frame times come from neither source. |
+| Rewind | `--rewind 5s` starts at least 4.5 s back, and is consecutive, although a batching relay caches only 2 s. |
+| Upgrade | Replacing one process at a time, in either direction, loses nothing. |
+| Fleet | A takedown applies within 5 s, and no bad list lifts it. Changes of the hubs cause no gap. `verify` names drift and stale hosts. No log has a URL's password. |
+
+### The load
+
+89 relays use TLS: two origins, two hubs, two edges, a third edge behind 110 ms, and 82 further edges, so that the hubs batch.
+`batch_interval_milliseconds` was 62 on the seven main relays. Those had `min_threads` of 2 or 3, except in the last run.
+Five subscribers, one of them of a244c1b, record every frame that they get of 16 long tracks, about five clips a second, and three tracks whose main source stalls for 0.8 to 3 s beside a backup.
+Thirteen more take 400 to 800 tracks at 25 frames/s, and only their notices were judged.
+
+| Commit | Faults | Count | Frames | Edits | Violations |
+|---|---|---|---|---|---|
+| 37f9321e | One relay is killed, drained, paused or cut off | 9 | 334,132 | 4,239 | None |
+| 37f9321e | The far edge has a break of 3 to 6 s, in which an origin or a hub fails | 12 | 366,205 | 4,712 | None |
+| 37f9321e | Breaks of almost 9 s; a subscriber pauses while an origin is killed | 9 | 336,537 | 4,283 | None |
+| 37f9321e | The seven relays go from a244c1b and back, by drain or kill. The new hubs batch. | 14 | 420,904 | 5,253 | None |
+| 71b051d2 | Overlapping faults, as above | 14 | 317,244 | 4,003 | None |
+| e4a2c8a1 | Single faults | 6 | 280,330 | 3,499 | None |
+| caf47cca | Single faults, with default threads. No worker started. | 7 | 259,939 | 3,322 | The subscriber of a244c1b lacks 34 frames of each track with a backup. |
+
+| The repository's tools, with 2 or 3 threads | Commit | Result |
+|---|---|---|
+| `rolling_upgrade.py load=1000 seed=77 order=random`, with gateways | 37f9321e | 30 restarts, 287,460 frames, no failure |
+| `upgrade_with_backup.py seed=78` | 37f9321e | No failure |
+| A `match-night` of 170 relays, with `--restart-waves 8`, and with `--scale-failures --hub-crashes 3` | 37f9321e | 5.3 million frames, no violation |
+| A `cup-final` of 1,500 viewers, with `--failure hub-freeze`, and with `--restart-waves 8` | e4a2c8a1 | 6.7 million frames, no violation |
+| The promise check with `--other-binary` a244c1b, seed 5151: `fallback`, `backup`, `diamond`, `edit` and `mesh` | 71b051d2 | 34 of 34 |
+
+### A subscriber of a244c1b misses a short stall during its failover
+
+The main source stalled for 1.3 s, and the subscriber's edge was cut off 0.2 s later. At its fallback it continued with the main source, and got neither the backup's frames nor a gap.
+An unloaded mesh of five relays repeated that with stalls of 0.8 to 1.4 s:
+
+| Relays and publishers | Subscriber | Trials with a loss |
+|---|---|---|
+| caf47cca | caf47cca | 0 of 8 |
+| caf47cca | a244c1b | 7 of 8 |
+| a244c1b | a244c1b | 6 of 6 |
+
+So it is no regression. It is probably [265](bugs/bug-265-stall-during-origin-pause.md) with another trigger. Upgrading the relays does not end it: the subscribers must be upgraded too.
+
+### What the short cache costs
+
+A publisher and its origin were killed together, 4 s into a subscriber's pause of 5 s. No live path remained, so P1 does not apply, and every loss had a notice.
+With batching, an ended clip of 26 frames lost its first group, and the rest came 10 s late. With `batch_interval = "0s"`, and on a244c1b, it arrived whole at once.
+6509a3a7 then kept the records of ended tracks; this run was not repeated on it. In all three runs, the subscriber got none of a running track's 108 or 109 later frames, although another relay's subscriber did.
+
+### The fleet jobs
+
+Ten relays with two threads found their hubs by name, and polled one list, while four viewers checked 15,900 frames each. They lost none, at 37f9321e; every job also held at 71b051d2.
+
+- A takedown took 0.5 s. It stayed in force, with a `stale:` line, through twelve bad answers: empty, a lower or equal version, the version first, HTML, status 500, a short body, a redirect to HTTP or in a loop, a pattern, an unknown key and a negative version.
+- With a hung server, a relay restarted from its saved list, and one without a list exited with 1. A higher version lifted the takedown.
+- Adding and removing a hub, drift, a failed reload, `/v1/targets`, and a token's `max_sessions` behaved as the manual says. Ten bad configurations gave status 2.
+- `config check` accepts a list whose `version` is not its last line, although such a list can lift nothing. It also accepts `min_threads` above `threads`, which the relay reduces. Neither breaks a promise.
+
+### Corrections to the checker, and what it did not check
+
+- A rehearsal counted the replay of an open group after a removed prefix was added again as a duplicate, which P1 allows. The upgrade run counted the `prefix_gap` of a killed origin at the thirteen subscribers. The first fleet run counted sessions by a wrong `kind`.
+- A replay with recorders on caf47cca was stopped by the checker's own timeout after 16 s, and has no verdict.
+- Not checked: commits after caf47cca; workers that start by load; overload; a gateway in a batching mesh, and gateways outside the upgrade script; Prometheus; certificate and key rotation; a real DNS server.
+
+The checker's scripts are not in the repository.
