@@ -78,3 +78,20 @@ Together the three changes that were kept take about 5% off a frame.
 - **Subscribers cost a fifth more than links** on the EPYC: 497 against 409 ns a frame at 30,000 viewers, in one run each. Their first and last holders of a prefix need a section, which then takes 0.17 of the time against 0.12.
 - **Commits are about half of a section, and the sweep a third.** Records that were visible before their commit would remove most of the blocking, and need a feed and a ring without the lock.
 - **One saturated worker fails a step**, so the highest passing load leaves about a core idle.
+
+## Results
+
+[The manual](../docs/performance.md#one-hub-t9) has the alternating searches of `a244c1b` and `4fac3069`. Their highest passing steps on 8 cores, with subscribers:
+
+| Viewers | Black screen, delivery p99, ms | M frames/s | Cores | ns a frame | Sections | Blocked workers | Next step |
+|--:|---|--:|--:|--:|--:|--:|---|
+| 27,509 | 8, 14 | 12.6 | 6.3 | 501 | 0.15 | 0.84 | 30,000: 55, 225 |
+| 50,453, at the second attempt | 21, 32 | 20.1 | 7.2 | 356 | 0.13 | 0.72 | 55,019: 39, 188 |
+| 35,676 | 20, 27 | 15.6 | 6.9 | 440 | 0.15 | 0.89 | 38,904: 31, 114 |
+
+- **The aim of 62,500 is missed.** The same 30,000 viewers took 431 to 568 ns a frame in the three rounds, and the baseline varied with them, so the machine's speed presumably did.
+- An overload no longer halves the output: 60,000 viewers got 21.0 and 21.8 M frames/s, with 0.75 and 0.78 workers blocked. Before the rounds and the deferred writes, on another such machine, they got 10.9 M with 1.5 blocked.
+- On 16 cores, 91,700 viewers took 14 cores, of which 2.5 were blocked.
+- **With links, no worker started.** `c1562e71` keeps a relay with many links and no demand on one thread, and the demand omits a relay's own tracks. Requiring an empty cache too should fix that, and was not run.
+  No test starts workers by load on an origin with many links.
+- **One core reached 1.6 times the baseline**, where an earlier series had 5.2. The baseline served more than then, and the new build less. It failed on black-screen time with 0.87 to 1.0 cores, beside an 8-core search and with its driver on the next three cores. That is not diagnosed.

@@ -37,3 +37,16 @@ sender, not only less protocol work. Load A has real room: the relay is at 48% o
 
 In one overloaded sweep round (4,000 tracks), 372 of Zenoh's frames failed the check of payload and track name.
 No other measurement of any system did. I did not find out whether Zenoh or the adapter is at fault.
+
+## Capacity on one core
+
+`docs/performance.md` has the searches, from a Xeon that also ran builds. Each step has a new relay, 1 s of warm-up and 2 s of load, so trackmesh's cache is still growing.
+
+- **The flush policy reads the whole host.** With the builds visible, a relay at 12% of its own core delayed video subscribers by 50 ms, and passed only 289 of them. The runs therefore hid `/proc/uptime`.
+- **trackmesh fails A to C before its core is full.** In one run of C, the subscribers' receive windows were closed for 13 to 17% of their sockets' busy time, so the clients were late. With 170 tracks, p99 was 127 ms,
+  87 ms without the allocator's trimming, and 51 ms with 12 runtime threads in place of 3, one run each. A warm-up of 14 s did not help. The cause in the client library or its runtime was not found.
+- On a quiet EPYC machine with no peer beside it, a build shortly before passed 927 subscribers of B and 155 tracks of C, each with 74% of its core. B then failed at 60 ms, because a loaded relay flushes a subscriber every 40 ms.
+- **Twice Zenoh on C is probably beyond this design.** A frame takes about 6.1 µs against Zenoh's 8.2, and over three quarters of that is encryption and the kernel, which Zenoh pays too.
+- A Zenoh router accepts 1,000 sessions by default, which ended its first search of V. The comparison now raises that.
+- Zenoh's client once aborted the driver on a corrupt TLS state, and that search was repeated. Its result for A is low, because one step at 56% of its core lost frames; an earlier search passed 2,834 tracks.
+- The second searches of B ran just after another process had exhausted the machine's memory.
