@@ -153,10 +153,14 @@ impl RelayCore {
         !self.0.role.batching.interval.is_zero()
     }
 
-    /// Returns whether the relay has many links and no peer requests a track, so that its output is routing.
+    /// Returns whether the relay has many links, and has and requests no track, so that its output is routing.
     pub fn is_routing_only(&self) -> bool {
         let relay = &self.0.role;
-        relay.neighbours.len() > MAX_UNFLOODED_LINKS && relay.forwarder.get_inbound_state().demand.len() == 0
+        let inbound_state = relay.forwarder.get_inbound_state();
+        // `demand` omits the interest in this relay's own tracks.
+        relay.neighbours.len() > MAX_UNFLOODED_LINKS
+            && inbound_state.demand.len() == 0
+            && inbound_state.store.count_cache_bytes() == 0
     }
 
     /// Raises the transit cost, and tells clients that the process exits within `timeout`.
