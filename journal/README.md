@@ -158,3 +158,5 @@ Each entry has one decision: its problem, the options with their numbers, and th
 - [Switching renditions at a group boundary](rendition-switch.md)
 - [Replays and clips](replays.md)
 - [What one viewer got](viewer-diagnosis.md)
+
+The scripts that an entry of a fixed bug names were deleted where a Rust test covers it. `de8f1d83` has them all in `e2e/cases`.

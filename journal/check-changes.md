@@ -299,7 +299,7 @@ The simulator's oracle, its costs, its saved scenarios and the promise check are
 
 | Change | Was the old check wrong? | What is now accepted |
 |---|---|---|
-| Browser tests: `startViewerGateway` limits the viewer's link to 20 Mbit/s (f15389cb) | No reason is recorded. **It was reported, and is not restored.** | `flips.test.js`, `reference-player.test.js` and `rendition-time.js` had an unlimited link. Their assertions are the same, but no browser test of flips or renditions has a fast link. Whether they pass with one was not checked. |
+| Browser tests: `startViewerGateway` limits the viewer's link to 20 Mbit/s (f15389cb) | No reason is recorded. **It was reported, and is not restored.** | `flips.test.js`, `reference-player.test.js` and `rendition-time.js` had an unlimited link. Their assertions are the same, but no browser test of flips or renditions has a fast link. Whether they pass with one was not checked. The limit is kept: these features must be shown through a limited link, and their bounds are unchanged. |
 | With `SIM_WORKERS`, `cpu_failover::hub_crash_loop_…` and `overload_collapses::hub_keeps_its_throughput_…` pin their sessions (98d39661, 612bea4f) | Its random moves are far more frequent than a real relay's. CI did not run that mode. | At first no case had moves. After the review, unpinned cases keep every assertion but one bound each, which they miss: their author measured 21,477 of 30,000 frames, and 6 to 9% of the capacity lost against 5%. `control_bytes` and `memory` stay pinned. Without workers, nothing changes. |
 | With `SIM_WORKERS`, `memory::route_takes_…` (98d39661, 612bea4f) | It failed with 462 B. T10 allows up to 600 B for a gain in T9. | 32 B more for each worker, both in a route and in the sum of four neighbours. The bound for a neighbour had gone, and is back. |
 | With workers, the bound on a call's work (98d39661) | It added the calls of several threads. | Each thread's call is bounded, and their sum is not. |

@@ -269,3 +269,19 @@ The phases of seed 103 at `7b458668`, which is the best run and has the least st
 | All 34 | 3 | 164 | 9.2 | 0.9 | 13.5 | 9.5 | 0 | 7.9 | 68 |
 
 Of its slowest 6,270 joins, 6,236 are cold, and take 173 ms for a round trip of 154. **CPU at a goal remains the limit**: 3 to 4 cores are idle, more threads wait for a core than the idle ones could take, and the replayer uses more than the relays.
+
+## At `6ffa35db`
+
+[The full-size runs](full-size-runs.md) have the table of phases, and [the hub's entry](hub-throughput.md) its costs. These runs had 32 otherwise idle cores, and at most 1 s stolen unless stated. None had a violation or a gap.
+
+| Load | Commit | Black screen p99, ms | Worst second | Delivery p99 | Relay CPU, s |
+|---|---|---|---|---|---|
+| T18, seed 92, alternating, EPYC | `de8f1d83` | 242 (8 s stolen), 139, 127 | 1,016, 557, 467 | 606, 319, 221 | 404, 376, 367 |
+| | `6ffa35db` | 156, 152, 111 | 475, 442, 360 | 229, 213, 176 | 389, 390, 388 |
+| T2, seed 84, alternating, Xeon | `a244c1b` | 6.1, 6.8, 6.7 | 10.5, 8.5, 7.4 | 27, 27, 27 | 212, 239, 241 |
+| | `6ffa35db` | 6.7, 6.8, 7.4 | 7.7, 9.0, 8.5 | 35, 30, 37 | 222, 237, 238 |
+| T17, seeds 101 to 103, EPYC | `6ffa35db` | 164, 160, 160 | 258, 262, 258 | 213, 213, 213 | 430, 409, 419 |
+| T17, seeds 104 to 106, Xeon | `6ffa35db` | 160, 160, 156 | 254, 257, 258 | 205, 201, 209 | 350, 372, 367 |
+
+**T18's p99 shows no gain** from pacing the sparse moves; its worst second is lower in each pair. The cup final's cached p99 is 8 to 27 ms, and its cold excess 21 to 56, with no baseline beside them.
+The EPYC machine's memory was touched before the first run.
