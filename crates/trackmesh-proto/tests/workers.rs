@@ -325,3 +325,24 @@ fn core_continues_its_work_without_its_other_timers() {
         assert!(core.poll_timeout() <= now, "the sweep and the stall detector are due");
     });
 }
+
+#[test]
+fn origin_with_many_links_and_records_does_not_merely_route() {
+    let add_links = |core: &mut RelayCore, now| {
+        for index in 1..=9 {
+            let hello = Hello {
+                origin: Some(trackmesh_proto::OriginId(index)),
+                ..Hello::new(PeerKind::Relay, &format!("neighbour-{index}"))
+            };
+            let mut input = Vec::new();
+            SessionMessage::Hello(hello.into()).encode(&mut input);
+            let options = SessionOptions { credential: Credential::Trusted, ..Default::default() };
+            let session = core.open_session(now, options);
+            core.handle_input(now, session, &input);
+        }
+        core.is_routing_only()
+    };
+    let mut empty_relay = RelayCore::new(Timestamp::ZERO, RelayConfig::new("relay".parse().unwrap()), 1);
+    assert!(add_links(&mut empty_relay, Timestamp::ZERO));
+    assert!(!TestRelay::start().run_section(add_links));
+}
