@@ -78,3 +78,8 @@ That join begins in the same instant as the 80 others. Joins take turns, so once
 Why the new build loses that race more often is not known. Finishing equal keyframes in the order of their joins should halve the mean, and was not built.
 
 **The cost:** a keyframe no longer borrows the link's queue. On a 100 Mbit/s, 40 ms link that carries 65, the slowest join took 120 ms against 75, with 0.4% of the bytes retransmitted against 2.3% (one run each). At `6da3cfe9` it took 97 ms.
+
+## The pacing was removed
+
+With `8509ce7f` and `0bc60656`, case 606 (a reroute from 40 to 200 ms with 1% loss) lost 300 of 3,946 frames in one of three CI runs, while plain BBR kept up. It had not failed in CI before.
+The likely cause is a pacing limit taken from the backlog after the reroute; that was not confirmed. The surge's slowest join was also worse with them. Both commits are reverted, so the gains above are not in the product.

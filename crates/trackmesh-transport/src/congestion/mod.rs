@@ -7,23 +7,18 @@
 //!   several times longer, its rate falls with every round trip. Reno replaces it meanwhile
 //!   (`journal/shared-queues.md`).
 //! - Neither applies to a running BBR on a path that has become longer and loses packets.
-//! - A restarted BBR paces a burst far above the link's capacity, so `pacing` limits its rate.
 
 mod buffers;
 mod lossy_path;
-mod pacing;
 mod saturation;
 mod tcp_info;
 
 use std::time::{Duration, Instant};
 
-use nix::sys::socket::setsockopt;
-use nix::{libc, setsockopt_impl, sockopt_impl};
 use socket2::{SockRef, Socket};
 
 use self::buffers::{Buffer, ReceiveMeter};
 use self::lossy_path::LossyPathDetector;
-use self::pacing::PacingLimit;
 use self::saturation::SaturationDetector;
 use self::tcp_info::TcpInfo;
 
@@ -41,8 +36,6 @@ const RENO_EXIT_RTT_RATIO: f64 = 2.0;
 const RAMP_UP_BYTES: u64 = 1 << 20;
 /// Above this ratio, BBR's start-up phase less than doubles the window in a round trip.
 const RAMP_UP_RTT_RATIO: f64 = 1.5;
-/// A paced link with a longer round trip has a queue that BBR's probe must drain.
-const MAX_UNPROBED_RTT_RATIO: f64 = 1.25;
 /// Reno fills the buffer of a saturated link, which delays markers. BBR drains a queue above this.
 const MAX_RENO_QUEUE_DELAY: Duration = Duration::from_millis(300);
 /// A shorter backlog is a burst. A larger send buffer would only let BBR's start-up phase overflow the path's queue.
@@ -61,7 +54,6 @@ pub struct BbrSupervisor {
     next_restart_at: Instant,
     saturation: SaturationDetector,
     lossy_path: LossyPathDetector,
-    pacing_limit: PacingLimit,
     receive_meter: ReceiveMeter,
     /// Since when the socket has not accepted all output.
     backlog_start: Option<Instant>,
@@ -77,7 +69,6 @@ impl BbrSupervisor {
             next_restart_at: now + RESTART_INTERVAL,
             saturation: SaturationDetector::default(),
             lossy_path: LossyPathDetector::default(),
-            pacing_limit: PacingLimit::default(),
             receive_meter: ReceiveMeter::default(),
             backlog_start: None,
         }
@@ -89,7 +80,6 @@ impl BbrSupervisor {
         self.backlog_start = None;
         if self.algorithm.is_some() && Instant::now() >= self.next_restart_at {
             let (now, socket) = (Instant::now(), &socket.into());
-            self.update_pacing_limit(socket, |limit| limit.expire_capacity(now));
             if self.algorithm == Some(Algorithm::Bbr)
                 && TcpInfo::read(socket).is_ok_and(|info| self.lossy_path.add_sample(now, info))
             {
@@ -109,9 +99,6 @@ impl BbrSupervisor {
         if now >= *self.backlog_start.get_or_insert(now) + MIN_BUFFER_BACKLOG_DURATION {
             Buffer::Send.enlarge_if_full(socket, info, info.unacknowledged_bytes);
         }
-        if self.algorithm == Some(Algorithm::Bbr) {
-            self.pace_backlog(now, socket, info);
-        }
         if let Some(is_saturated) =
             self.saturation.add_sample(now, info).or(is_ramping_up(info).then_some(false))
             && let Some(current) = self.algorithm
@@ -121,7 +108,6 @@ impl BbrSupervisor {
             let selected =
                 if is_saturated || is_lossy { Algorithm::Bbr } else { select_algorithm(current, info) };
             if selected == Algorithm::Reno {
-                self.update_pacing_limit(socket, |limit| *limit = PacingLimit::default());
                 self.saturation.has_window_grown = true;
                 self.next_restart_at = now + RENO_DURATION;
             }
@@ -137,38 +123,6 @@ impl BbrSupervisor {
         self.receive_meter.handle_received(&socket.into(), byte_count);
     }
 
-    fn pace_backlog(&mut self, now: Instant, socket: &Socket, info: TcpInfo) {
-        let had_limit = self.pacing_limit.get_rate().is_some();
-        self.update_pacing_limit(socket, |limit| {
-            limit.expire_capacity(now);
-            limit.add_sample(now, info);
-        });
-        let should_restart = match self.pacing_limit.get_rate() {
-            // A probe would add 200 ms to the backlog, which a nearly full link needs seconds to drain.
-            Some(_) => {
-                now >= self.next_restart_at
-                    && info.smoothed_rtt < info.min_rtt.mul_f64(MAX_UNPROBED_RTT_RATIO)
-            }
-            // BBR has taken the limit for the capacity.
-            None => had_limit,
-        };
-        if should_restart {
-            self.start_algorithm(socket, Algorithm::Bbr);
-        }
-    }
-
-    fn update_pacing_limit(&mut self, socket: &Socket, update: impl FnOnce(&mut PacingLimit)) {
-        sockopt_impl!(MaxPacingRate, SetOnly, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, u32);
-        let previous_rate = self.pacing_limit.get_rate();
-        update(&mut self.pacing_limit);
-        let rate = self.pacing_limit.get_rate();
-        if rate != previous_rate {
-            // The greatest value is no limit. A refusal leaves BBR's own rate.
-            let value = rate.and_then(|rate| rate.try_into().ok()).unwrap_or(u32::MAX);
-            let _ = setsockopt(socket, MaxPacingRate, &value);
-        }
-    }
-
     fn start_algorithm(&mut self, socket: &Socket, algorithm: Algorithm) {
         // The kernel ignores a request for the current algorithm. Starting BBR clears the slow-start
         // threshold, so that Reno then doubles the window in each round trip.
@@ -182,11 +136,6 @@ impl BbrSupervisor {
             self.next_restart_at = Instant::now() + RESTART_INTERVAL;
         }
     }
-}
-
-/// Returns the shortest round trip of a connected socket, or zero if it is unknown.
-pub fn read_round_trip(socket: &Socket) -> Duration {
-    TcpInfo::read(socket).map_or(Duration::ZERO, |info| info.min_rtt.min(info.smoothed_rtt))
 }
 
 fn is_ramping_up(info: TcpInfo) -> bool {

@@ -10,15 +10,13 @@ use nix::{getsockopt_impl, sockopt_impl};
 use socket2::Socket;
 
 /// The part of `tcp_info` that every kernel with BBR has. nix asserts that the whole value is filled.
-const PREFIX_BYTES: usize = offset_of!(tcp_info, tcpi_delivery_rate) + size_of::<u64>();
+const PREFIX_BYTES: usize = offset_of!(tcp_info, tcpi_min_rtt) + size_of::<u32>();
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct TcpInfo {
     pub smoothed_rtt: Duration,
     pub min_rtt: Duration,
     pub acknowledged_bytes: u64,
-    /// In bytes per second, over about the last round trip.
-    pub delivery_rate: u64,
     /// Both counts wrap.
     pub sent_segment_count: u32,
     pub retransmission_count: u32,
@@ -41,7 +39,6 @@ impl TcpInfo {
             smoothed_rtt: read_time(offset_of!(tcp_info, tcpi_rtt)),
             min_rtt: read_time(offset_of!(tcp_info, tcpi_min_rtt)),
             acknowledged_bytes: read_u64(offset_of!(tcp_info, tcpi_bytes_acked)),
-            delivery_rate: read_u64(offset_of!(tcp_info, tcpi_delivery_rate)),
             sent_segment_count: read_u32(offset_of!(tcp_info, tcpi_segs_out)),
             retransmission_count: read_u32(offset_of!(tcp_info, tcpi_total_retrans)),
             unacknowledged_bytes: read_u32(offset_of!(tcp_info, tcpi_unacked))

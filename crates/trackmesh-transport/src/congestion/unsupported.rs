@@ -20,8 +20,3 @@ impl BbrSupervisor {
     /// Does nothing.
     pub fn handle_blocked<'a>(&mut self, _socket: impl Into<SockRef<'a>>) {}
 }
-
-/// Returns zero, because the round trip is unknown.
-pub fn read_round_trip(_socket: &socket2::Socket) -> std::time::Duration {
-    std::time::Duration::ZERO
-}

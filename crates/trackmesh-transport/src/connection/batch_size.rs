@@ -14,18 +14,12 @@ pub(super) const FAST_BATCH_BYTES: usize = 2 * MAX_BATCH_BYTES;
 const SLOW_WRITE_DURATION: Duration = Duration::from_millis(20);
 /// A link is fast while no batch waits longer, which takes 260 Mbit/s for [`FAST_BATCH_BYTES`].
 const FAST_WRITE_DURATION: Duration = Duration::from_millis(4);
-/// Ten segments.
-const INITIAL_WINDOW_BYTES: f32 = 14_480.0;
 
 #[derive(Clone, Copy)]
 pub(super) struct BatchSize(usize);
 
 impl BatchSize {
-    /// Returns the first size on a path with `round_trip`. A new connection sends only its initial window in that time.
-    pub fn new(round_trip: Duration) -> Self {
-        let byte_count = INITIAL_WINDOW_BYTES * SLOW_WRITE_DURATION.div_duration_f32(round_trip);
-        Self((byte_count as usize).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES))
-    }
+    pub const INITIAL: Self = Self(MAX_BATCH_BYTES);
 
     pub fn get_bytes(self) -> usize {
         self.0
@@ -33,11 +27,7 @@ impl BatchSize {
 
     /// Returns the value of `TCP_NOTSENT_LOWAT`. On a fast link it lets the socket take a batch in one call.
     pub fn get_max_unsent_bytes(self) -> u32 {
-        match self.0 {
-            FAST_BATCH_BYTES => 2 * FAST_BATCH_BYTES as u32,
-            byte_count if byte_count < 2 * MIN_BATCH_BYTES => MIN_BATCH_BYTES as u32,
-            _ => MAX_UNSENT_BYTES,
-        }
+        if self.0 == FAST_BATCH_BYTES { 2 * FAST_BATCH_BYTES as u32 } else { MAX_UNSENT_BYTES }
     }
 
     /// The socket has accepted a batch of `byte_count` bytes, after it had no room for `blocked_duration`.

@@ -15,8 +15,7 @@ use tokio::io::AsyncWriteExt;
 
 use self::batch_size::{BatchSize, FAST_BATCH_BYTES};
 pub use self::socket::NonBlockingSocket;
-use crate::congestion::read_round_trip;
-use crate::socket::{MAX_UNSENT_BYTES, set_max_unsent_bytes};
+use crate::socket::set_max_unsent_bytes;
 use crate::tls::MAX_RECORD_BYTES;
 use crate::{BbrSupervisor, CongestionControl, RecordLayer};
 
@@ -68,12 +67,10 @@ impl<S: NonBlockingSocket> Connection<S> {
     /// `socket` has had [`crate::configure_socket`].
     pub fn new(socket: S, tls: Option<RecordLayer>) -> Self {
         let bbr_supervisor = BbrSupervisor::new(socket.as_socket_ref());
-        let batch_size = BatchSize::new(read_round_trip(&socket.as_socket_ref()));
-        if batch_size.get_max_unsent_bytes() != MAX_UNSENT_BYTES {
-            // A refusal leaves the previous limit, with which writes still complete.
-            let _ = set_max_unsent_bytes(&socket.as_socket_ref(), batch_size.get_max_unsent_bytes());
+        Self {
+            socket,
+            state: Box::new(State { tls, backlog: None, batch_size: BatchSize::INITIAL, bbr_supervisor }),
         }
-        Self { socket, state: Box::new(State { tls, backlog: None, batch_size, bbr_supervisor }) }
     }
 
     /// Replaces the default congestion control.

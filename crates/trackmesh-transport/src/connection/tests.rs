@@ -31,16 +31,10 @@ fn batches_that_the_socket_refuses_in_part_arrive_intact() {
 }
 
 #[test]
-fn first_batch_is_smaller_on_a_longer_path() {
-    let sizes = [1, 20, 100].map(|round_trip_ms| BatchSize::new(Duration::from_millis(round_trip_ms)));
-    assert_eq!(sizes.map(|size| size.get_bytes() / 1024), [64, 14, 4]);
-}
-
-#[test]
 fn batch_size_follows_the_link_rate() {
-    let mut size = BatchSize::new(Duration::ZERO);
+    let mut size = BatchSize::INITIAL;
     // The rate in Mbit/s, and the expected batch size and unsent limit in KiB.
-    for (rate, expected) in [(1_000, (128, 256)), (100, (64, 16)), (1, (4, 4)), (10_000, (128, 256))] {
+    for (rate, expected) in [(1_000, (128, 256)), (100, (64, 16)), (1, (4, 16)), (10_000, (128, 256))] {
         for _ in 0..100 {
             size.handle_write(size.get_bytes(), Duration::from_micros(size.get_bytes() as u64 * 8 / rate));
         }
