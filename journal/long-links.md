@@ -83,3 +83,4 @@ Why the new build loses that race more often is not known. Finishing equal keyfr
 
 With `8509ce7f` and `0bc60656`, case 606 (a reroute from 40 to 200 ms with 1% loss) lost 300 of 3,946 frames in one of three CI runs, while plain BBR kept up. It had not failed in CI before.
 The likely cause is a pacing limit taken from the backlog after the reroute; that was not confirmed. The surge's slowest join was also worse with them. Both commits are reverted, so the gains above are not in the product.
+In six simultaneous runs each, none lost a frame. The longest delay was 1.6 to 5.0 s with the pacing, and without it 0.8 to 1.0 s in five runs and 4.6 s in one.
